@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import static io.muster.client.ScriptedCluster.assertDidNotHappen;
+import static io.muster.client.ScriptedCluster.assertUnknown;
 import static io.muster.client.ScriptedCluster.failureOf;
 import static io.muster.client.ScriptedCluster.threeNodes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -207,7 +208,7 @@ class LeasesTest {
     }
 
     @Test
-    void aNamedReceiveWhoseTwinConfirmedFirstGetsTheTwinsItemNext() {
+    void aRunWhoseTwinConfirmedFirstIsRefusedAndItsRerunGetsTheTwinsItem() {
         SharedQueue named = threeNodes().clientName("ada").build(cluster).queue("jobs");
         var own = named.receiveAsync();
         next("confirm-take").refuse(Status.LEASE_LOST);
@@ -217,13 +218,20 @@ class LeasesTest {
         assertDidNotHappen(confirm, Status.LEASE_LOST);
         assertThat(next("release").call().arguments()).containsExactly(8L);
 
-        var replayed = named.receiveAsync();
+        var refused = named.receiveAsync();
+        Received record = next("confirm-take");
+        assertThat(record.call().identity()).isEqualTo("ada#1");
+        record.answer(List.of(7, "first"));
+        assertUnknown(refused, Status.SUPERSEDED);
+
+        SharedQueue rerun = threeNodes().clientName("ada").build(cluster).queue("jobs");
+        var replayed = rerun.receiveAsync();
         Received question = next("confirm-take");
         assertThat(question.call().identity()).isEqualTo("ada#1");
         question.answer(List.of(7, "first"));
         assertThat(replayed).isCompletedWithValue(new SharedQueue.Item("first", 7));
-        assertThat(named.releaseAsync(7)).isCompleted();
-        assertDidNotHappen(named.confirmAsync(7), Status.LEASE_LOST);
+        assertThat(rerun.releaseAsync(7)).isCompleted();
+        assertDidNotHappen(rerun.confirmAsync(7), Status.LEASE_LOST);
         cluster.assertNothingSent();
     }
 }
