@@ -117,7 +117,15 @@ final class WaitingCalls {
 
     /** One call takes the room of twenty request ids, so as those pile up, calls are turned into more of them. */
     private boolean mustMakeWay(PendingCall call) {
-        return credits.isAbove(Fill.NEARLY_ALL) && !isTrusted(call);
+        return credits.isAbove(Fill.NEARLY_ALL) && !isTrusted(call) && !isInHand(call);
+    }
+
+    /**
+     * The node answers it by work of its own, which would go on without it and begin once more each time that it came again.
+     * Only a chain holds bytes that are worth freeing.
+     */
+    private static boolean isInHand(PendingCall call) {
+        return call.slot < 0 && !call.request.isChain;
     }
 
     private void endSweep() {
