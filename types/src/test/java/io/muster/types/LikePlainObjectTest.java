@@ -143,6 +143,14 @@ class LikePlainObjectTest {
                 .isEmpty();
     }
 
+    @Test
+    @ExpectedToFail("only a component that is itself a whole number or a text must settle")
+    void aRecordThatScalesAFractionIsRefusedOrKept() throws Exception {
+        String fields = "record R(double cents) { R { cents *= 100; } } R f;";
+        assertThat(refusalsOf(fields, "if (n == 2) f = new R(1); return \"\" + f;"))
+                .hasSizeLessThan(2);
+    }
+
     private static Program.Run poke(TypeJar jar, byte[] state, long argument) {
         ByteWriter out = new ByteWriter();
         Values.write(out, argument);
