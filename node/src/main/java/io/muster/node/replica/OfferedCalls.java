@@ -24,7 +24,7 @@ import java.util.SequencedMap;
 final class OfferedCalls {
     private static final byte[] NOT_PULLED = Status.LATER.result("the call's primary could not fetch it");
 
-    /** The others pass a home whose call has taken this long. */
+    /** Another passes a home whose call has taken this long, and twice as long as its own last. */
     private static final long SLOW_PULL_MILLIS = 250;
 
     private final NodeView view;
@@ -36,6 +36,7 @@ final class OfferedCalls {
     private final Map<OfferId, Long> known = new HashMap<>();
 
     private final List<Arriving> arriving = new ArrayList<>();
+    private final Map<Integer, Long> lastPullMillis = new HashMap<>();
 
     private record Caller(int home, GroupReplica group, Primary primary) {
         boolean isStillServed() {
@@ -93,7 +94,8 @@ final class OfferedCalls {
 
     /** Only one slow home's calls go uncounted, so what may arrive at once stays bounded. */
     private boolean mayAsk(int home, long mostBytes) {
-        boolean isAnySlow = !arriving.isEmpty() && view.now() - arriving.getFirst().askedAt >= SLOW_PULL_MILLIS;
+        long slowMillis = Math.max(SLOW_PULL_MILLIS, 2 * lastPullMillis.getOrDefault(home, 0L));
+        boolean isAnySlow = !arriving.isEmpty() && view.now() - arriving.getFirst().askedAt >= slowMillis;
         int slowHome = isAnySlow ? arriving.getFirst().id.caller.home : home;
         long bytes = 0;
         for (Arriving call : arriving) {
@@ -119,6 +121,7 @@ final class OfferedCalls {
                         new ByteWriter().i32(id.origin).i64(id.tag).toArray(),
                         envelope -> {
                             arriving.remove(call);
+                            lastPullMillis.put(caller.home, view.now() - call.askedAt);
                             onPulled(offer, envelope);
                         },
                         () -> {
