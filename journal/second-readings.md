@@ -161,7 +161,7 @@ At a load of about 150, with the tests and their nodes confined to two cores, th
 and the new or changed tests of renewals, contexts, small heaps and a resume over a quota. `test_nor_do_they_to_one_that_never_imports_muster` failed as expected in 25 runs of 25.
 The new Java tests use simulated time or wait for an event, but for a limit of 60 s in `FolderEditTest`. Python tests that were added after 1531670d2 were only read.
 
-## Between 318062046 and a254e6946
+## Between 318062046 and a75bbf7ae
 
 This section names every test and checker that was changed. None was deleted. Every verdict rests on reading alone.
 
@@ -169,6 +169,9 @@ This section names every test and checker that was changed. None was deleted. Ev
 |---|---|
 | `Receives`, `WatchedStates` (a254e6946) | The old ones were wrong. A home can send a request again and a primary can answer it from its record, so that neither the client nor the log shows the copy. Such a take can rightly end with `DELETED`. The new ones are a little looser than that needs. `answerRetry` also returns true when it refuses a resent call, as a paused group or the wrong group does, and that now counts as a copy though no record was read. It excuses only a `DELETED` for that one take, as a client's own resend already did. Counting only the answers that come from a record would close the gap. |
 | `HistoryTest` | It only gained a test, which also requires that a take with no copy fails the check. It calls `Receives` directly, so only seed 1200022837 covers the line in `WatchedStates`. |
-| `LikePlainObjectTest` | It only gained a test that is expected to fail. That asserts the right behaviour, and has its row in the README. |
+| `LeasesTest` (0624825e9) | The old one was wrong. It required a run that had lost its item to get its twin's at the next `receive`, which could count that item twice. The new one is as strict. That call must get `SUPERSEDED` under the same number, and a rerun must meet all the old assertions. `RerunStoriesTest.soMustOneThatLostItsItem` covers the same run after a `resume`. |
+| `LikePlainObjectTest` | It only gained two tests that are expected to fail. Each asserts the right behaviour, and has its row in the README. |
+| `CallsAtHomeTest` | It is new, and runs in simulated time. |
 
-Neither new test uses a real clock, so load should not fail them.
+No new test depends on a real clock, so load should not fail one. `OfferedCallStoriesTest` had begun to fail, and a75bbf7ae changed the node and left the story alone.
+The fault suite's `limping` [failed, and passed once under less load](fault-suite-on-0.6.0.md), with no change to it. That pass does not clear the failure, which is unexplained, as is that of `worker-processes`.
