@@ -362,3 +362,17 @@ It ran 37,982 seeds, 2,000 at a time, each range on the newest code from 4e5f822
 | 1100028742 | [A first write waited for ever](bugs/first-write-waits-for-ever-on-a-full-disk.md). |
 | 1100031539, on c255862e1 | [A log that was behind paid for every segment](bugs/log-behind-pays-for-every-segment.md). |
 | 1100037363, on ba90cef23 | [Moves waited for room that was there](bugs/moves-wait-for-room-that-is-there.md). |
+
+## A second campaign on the fixes of 0.6.0
+
+It ran 28,161 seeds from 1200000000, 2,000 at a time, each range on the newest code from 04da412d5 on. Fourteen failed.
+
+| Seeds | Cause |
+|---|---|
+| 1200000359 | [Moves waited for room that was there](bugs/moves-wait-for-room-that-is-there.md). Fixed. |
+| 1200001163, 1200001578, 1200002050, 1200003941 | [Java dropped a release](bugs/expired-release-is-dropped.md). Fixed. The last was not traced by itself, but has the same signs, with a `confirm`. |
+| 1200009863, 1200017125 | A backup's pause let leases lapse. Fixed. |
+| 1200022646 | [Calls that were handed back repeated the node's own work](bugs/handed-back-calls-repeat-the-nodes-own-work.md). Fixed. |
+| 1200000509, 1200014478, 1200021637, 1200022837 | Faults of the checkers, which were mended. |
+| 1200015906 | [Slow, and not stuck](bugs/bulk-rounds-outlast-the-simulator.md). It still fails. |
+| 1200026416, at 90d05d850 | A task's worker lost its lease, though no fault had reached it. Not traced. |

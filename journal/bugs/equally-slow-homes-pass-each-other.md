@@ -10,4 +10,4 @@
 
 **Cost.** A home whose last call was very long waits that much longer behind a limping one, once. It was not tried on real nodes.
 
-**Test.** That story, unchanged.
+**Test.** That story, unchanged. With calls of 190, 195 and 215 KiB in place of its 200 it passes too, but with 205 it fails, which was not traced. So the lead is not yet shown to be bounded by three.
