@@ -20,8 +20,6 @@ import picocli.CommandLine.Parameters;
             "Refuses if that would be unsafe. The drain goes on if this command is interrupted."
         })
 public final class DrainCommand implements Runnable {
-    private static final Duration POLL = Duration.ofMillis(500);
-
     @Parameters(paramLabel = "NODE", description = "The node's address or id, as `status` shows them. It may be down.")
     private String node = "";
 
@@ -38,7 +36,8 @@ public final class DrainCommand implements Runnable {
     public void run() {
         ClusterView view = options.survey().take();
         Member member = view.member(node);
-        Drain drain = new Drain(member, options::client, options::surveyFrom);
+        Drain drain = new Drain(
+                member, options::client, last -> options.surveyFrom(last).take());
         if (cancel) {
             drain.cancel();
             System.out.println(member.address() + " stays in the cluster.");
@@ -49,7 +48,7 @@ public final class DrainCommand implements Runnable {
         DrainStall stall = new DrainStall(member, System.nanoTime());
         ClusterMap end = Polling.find(
                         wait,
-                        POLL,
+                        Drain.POLL,
                         () -> survey.tryTake()
                                 .map(latest -> {
                                     stall.check(latest, System.nanoTime());

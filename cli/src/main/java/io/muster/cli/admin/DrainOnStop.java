@@ -15,11 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node that was told to stop drains itself, with the checks of {@code muster drain}, while it goes on serving. */
 final class DrainOnStop {
-    private static final Duration POLL = Duration.ofMillis(500);
     private static final Duration LONGEST = Duration.ofHours(1);
-
-    /** An obstacle that outlasts this is no election or pause. Most likely the other nodes are stopping too. */
-    private static final Duration PATIENCE = Duration.ofSeconds(15);
 
     private final String address;
     private final @Nullable Path credentials;
@@ -38,7 +34,7 @@ final class DrainOnStop {
 
     /** Returns whether the node was removed from its cluster, and says why if it was not. */
     boolean run() {
-        Polling.await(LONGEST, POLL, this::isOver);
+        Polling.await(LONGEST, Drain.POLL, this::isOver);
         if (!removed) {
             System.err.println("muster: stopping without having been drained: " + obstacle);
         }
@@ -54,7 +50,8 @@ final class DrainOnStop {
             return over;
         } catch (CommandFailure | MusterException | IllegalArgumentException e) {
             obstacle = String.valueOf(e.getMessage());
-            return System.nanoTime() - unhinderedAtNanos > PATIENCE.toNanos();
+            // Most likely the other nodes are stopping too.
+            return System.nanoTime() - unhinderedAtNanos > Drain.PATIENCE.toNanos();
         }
     }
 
@@ -63,7 +60,8 @@ final class DrainOnStop {
             obstacle = "the cluster has no node to spare";
             return false;
         }
-        Drain own = new Drain(view.member(address), this::client, this::surveyFrom);
+        Drain own = new Drain(
+                view.member(address), this::client, last -> surveyFrom(last).take());
         begunAtVersion = own.begin(view).version();
         drain = own;
         return true;
