@@ -47,7 +47,8 @@ class ReleasedDataIT {
         V0_2_0("0.2.0", "127.12.1.%d:15000"),
         FORMAT_3("format-3", "127.12.1.%d:15000"),
         FORMAT_4("format-4", "127.12.1.%d:15000"),
-        FORMAT_5("format-5", "127.12.1.%d:15000");
+        FORMAT_5("format-5", "127.12.1.%d:15000"),
+        FORMAT_6("format-6", "127.12.1.%d:15000");
 
         private final String version;
         private final String addresses;
@@ -134,7 +135,8 @@ class ReleasedDataIT {
         "V0_2_0, ordinary, 3",
         "FORMAT_3, ordinary, 3",
         "FORMAT_4, ordinary, 3",
-        "FORMAT_5, ordinary, 3"
+        "FORMAT_5, ordinary, 3",
+        "FORMAT_6, ordinary, 3"
     })
     void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
@@ -192,7 +194,8 @@ class ReleasedDataIT {
         "V0_2_0, ordinary, 3",
         "FORMAT_3, ordinary, 3",
         "FORMAT_4, ordinary, 3",
-        "FORMAT_5, ordinary, 3"
+        "FORMAT_5, ordinary, 3",
+        "FORMAT_6, ordinary, 3"
     })
     void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
