@@ -9,4 +9,6 @@
 **Fix.** `SourceFileLoader.create_module`, which that recipe does call, notes the version too. It has returned before the module's code runs, so tracebacks and warnings are unchanged. An audit hook would need no
 patch of the library, but would slow every audited event for the life of the process. A bytecode file is no proof, since another process may have written it.
 
+The note has since moved to `get_code`: see [module-versions-missed-the-load.md](module-versions-missed-the-load.md).
+
 **Test.** `test_the_version_of_a_module_that_was_loaded_by_its_path_is_known` fails without it.

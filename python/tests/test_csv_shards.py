@@ -9,6 +9,7 @@ import pytest
 forests = pytest.importorskip("muster.sklearn")
 pandas = pytest.importorskip("pandas")
 pyarrow = pytest.importorskip("pyarrow")
+tables = pytest.importorskip("muster._forest.tables")
 
 ROWS = ["width,mass,label", "1.5,30,ash", "2.5,20,ash", "7.5,10,oak", "8.5,40,oak"]
 
@@ -57,6 +58,27 @@ def test_a_compressed_shard_is_read_whole_or_refused(tmp_path, suffix, compress)
     for spoiled in (second[: len(second) // 2], second[:-1], b"?" + second[1:]):
         with pytest.raises(ValueError, match=path.name):
             classes_in(first + spoiled)
+
+
+def test_many_streams_are_read_without_copying_the_rest_for_each(tmp_path, monkeypatch):
+    class Counting:
+        given = 0
+
+        def __init__(self):
+            self._real = bz2.BZ2Decompressor()
+
+        def __getattr__(self, name):
+            return getattr(self._real, name)
+
+        def decompress(self, data):
+            Counting.given += len(data)
+            return self._real.decompress(data)
+
+    monkeypatch.setitem(tables._DECOMPRESSORS, "bz2", Counting)
+    path, streams = tmp_path / "shard.csv.bz2", 20_000
+    path.write_bytes(bz2.compress(b"width,label\n") + bz2.compress(b"9.5,elm\n") * streams)
+    assert tables.read_table(str(path), ["label"], None, []).num_rows == streams
+    assert Counting.given < 10_000 * streams
 
 
 @pytest.mark.parametrize("label", ["OAK", "oak.", "\uff4f\uff41\uff4b"])

@@ -589,6 +589,67 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text) == outcome
 
 
+@pytest.mark.parametrize("again", ["pass", "pricing = sys.modules['pricing'] = importlib.util.module_from_spec(spec)"])
+def test_workers_follow_a_module_that_is_run_again_from_its_old_spec(program, tmp_path, again):
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    text = f"""
+import importlib.util, pathlib, pricing
+spec = pricing.__spec__
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(pricing.price).result())
+    pathlib.Path(spec.origin).write_text("def price(): return 20")
+    {again}
+    spec.loader.exec_module(pricing)
+    print(run.executor.submit(pricing.price).result())
+"""
+    assert program(text).split() == ["1", "20"]
+
+
+def test_a_lazy_module_has_the_version_that_it_loaded(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("PRICE = 1")
+    text = """
+import importlib.util, pathlib
+spec = importlib.util.find_spec("pricing")
+spec.loader = importlib.util.LazyLoader(spec.loader)
+sys.modules["pricing"] = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(sys.modules["pricing"])
+price = lambda: importlib.import_module("pricing").PRICE
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(price).result())
+    pathlib.Path(spec.origin).write_text("PRICE = 20")
+    print(price(), run.executor.submit(price).result())
+"""
+    assert program(text).split() == ["1", "20", "20"]
+
+
+def test_an_edit_is_noticed_in_a_module_that_put_an_object_in_its_place(program, tmp_path):
+    source = "import sys\nclass Pricing: PRICE = 1\nsys.modules[__name__] = Pricing()"
+    (tmp_path / "pricing.py").write_text(source)
+    text = f"""
+import pathlib, pricing
+pathlib.Path({str(tmp_path / "pricing.py")!r}).write_text({source.replace("1", "20")!r})
+with muster.Run(NAME, workers=1) as run:
+    print(type(run.executor.submit(lambda: __import__("pricing").PRICE).exception()).__name__)
+"""
+    assert program(text) == "ImportError"
+
+
+def test_a_call_stops_where_it_loads_another_version_by_its_path(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("PRICE = 1")
+    text = """
+import importlib.util, pathlib, pricing, muster.worker
+def sell(path):
+    spec = importlib.util.spec_from_file_location("pricing", path)
+    module = sys.modules["pricing"] = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    muster.worker.client().counter("sold").add(module.PRICE)
+pathlib.Path(pricing.__file__).write_text("PRICE = 20")
+with muster.Run(NAME, workers=1) as run:
+    print(type(run.executor.submit(sell, pricing.__file__).exception()).__name__, run.client.counter("sold").get())
+"""
+    assert program(text) == "ImportError 0"
+
+
 def test_a_call_that_meets_another_version_is_not_made(program, tmp_path):
     source = "import muster.worker\ndef sell(): muster.worker.client().counter('sold').add(1)"
     (tmp_path / "pricing.py").write_text(source)

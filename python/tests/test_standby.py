@@ -224,6 +224,19 @@ print("no child is left")
     assert output_of(python("-c", program)) == "no child is left\n"
 
 
+def test_the_reaper_lets_gevents_loop_end():
+    pytest.importorskip("gevent")
+    program = """
+import gevent.monkey
+gevent.monkey.patch_all()
+import ctypes
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
+import muster
+print(gevent.wait(timeout=30))
+"""
+    assert output_of(python("-c", program)) == "True\n"
+
+
 def test_the_reaper_does_not_use_a_programs_mock_of_sleep():
     program = """
 import ctypes, threading, unittest.mock

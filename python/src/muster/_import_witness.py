@@ -11,14 +11,12 @@ import sys
 from _thread import get_ident
 from contextlib import suppress
 from contextvars import ContextVar
-from importlib.machinery import SourceFileLoader
+from importlib.machinery import ModuleSpec, SourceFileLoader
 
-from ._typing import TYPE_CHECKING, Any, Callable
-
-if TYPE_CHECKING:
-    from importlib.machinery import ModuleSpec
+from ._typing import Any, Callable
 
 _STANDARD_LIBRARY = os.path.dirname(getattr(os, "__file__", None) or "?") + os.sep
+_EXEC_MODULE = getattr(SourceFileLoader.exec_module, "__code__", None)
 
 #: By name, each module's latest import and its file's digest. Reloading gives a module another spec.
 witnessed: dict[str, tuple[ModuleSpec, str | None]] = {}
@@ -59,17 +57,40 @@ class _Witness:
 
 def _note(spec: ModuleSpec | None) -> None:
     if spec is not None and getattr(spec, "has_location", False) and not is_standard(spec):
-        if (check := import_check.get(None)) is not None:
-            check(spec)
+        _check(spec)
         if not installation_of(spec):
             witnessed[spec.name] = spec, digest_on_disk(spec)
 
 
-def _create_module(loader: Any, spec: Any, _plain: Any = SourceFileLoader.create_module) -> Any:
-    """A module that is loaded by its path passes no finder. Its name may be another's, so its spec keeps the note."""
-    if witnessed.get(spec.name, (None,))[0] is not spec and not is_standard(spec) and not installation_of(spec):
-        spec._muster_digest = digest_on_disk(spec)
-    return _plain(loader, spec)
+def _check(spec: ModuleSpec) -> None:
+    if (check := import_check.get(None)) is not None:
+        check(spec)
+
+
+def _get_code(loader: Any, name: str, _plain: Any = SourceFileLoader.get_code) -> Any:
+    """No finder sees a module that is loaded by its path, lazily or once more.
+
+    Its name may be another's, so its spec keeps the note. Wrapping `exec_module` itself would add a frame to every
+    module's tracebacks and warnings.
+    """
+    caller = sys._getframe(1)
+    module = caller.f_locals["module"] if caller.f_code is _EXEC_MODULE else None
+    spec = spec_of(module)
+    if spec is not None and not is_standard(spec):
+        if not installation_of(spec):
+            spec._muster_digest = digest_on_disk(spec)  # type: ignore[attr-defined]
+        if sys.modules.get(spec.name) is module:
+            _check(spec)
+    return _plain(loader, name)
+
+
+def spec_of(module: object) -> ModuleSpec | None:
+    """Of a module that comes from a file."""
+    try:  # Plain access would load a lazy module.
+        spec = object.__getattribute__(module, "__spec__")
+    except (AttributeError, TypeError):
+        return None
+    return spec if isinstance(spec, ModuleSpec) and spec.has_location else None
 
 
 def digest_when_loaded(spec: ModuleSpec) -> str | None:
@@ -95,7 +116,7 @@ def is_standard(spec: ModuleSpec) -> bool:
 
 _witness = _Witness()
 sys.meta_path.insert(0, _witness)
-SourceFileLoader.create_module = _create_module  # type: ignore[method-assign, assignment]
+SourceFileLoader.get_code = _get_code  # type: ignore[method-assign, assignment]
 os.register_at_fork(after_in_child=_witness._searches.clear)
 for _name in "muster", "muster._typing", __name__:  # They have only just been read.
     _note(sys.modules[_name].__spec__)

@@ -9,6 +9,10 @@ from _thread import start_new_thread
 from contextlib import suppress
 from time import sleep  # A program may replace it later, with a mock or with one for green threads.
 
+if (_monkey := sys.modules.get("gevent.monkey")) is not None:  # A greenlet that never ends would hang `gevent.wait()`.
+    start_new_thread = _monkey.get_original("_thread", "start_new_thread")
+    sleep = _monkey.get_original("time", "sleep")
+
 #: All that Linux still tells of a process that has ended.
 PROCESS_NAME = "muster-standby"
 _PR_GET_CHILD_SUBREAPER = 37

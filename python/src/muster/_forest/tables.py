@@ -29,6 +29,8 @@ _DECOMPRESSORS: dict[str | None, Callable[[], Any]] = {
     "xz": lzma.LZMADecompressor,
     "lzma": lzma.LZMADecompressor,
 }
+#: Each stream's end copies the rest of its block.
+_PACKED_BLOCK_BYTES = 1 << 13
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -97,7 +99,7 @@ def _opened(url: str, compression: str | None) -> Iterator[Any]:
         elif compression == "zstd":  # fsspec's reader ends quietly at a cut.
             yield pyarrow.CompressedInputStream(file, compression)
         elif compression in _DECOMPRESSORS:
-            yield io.BytesIO(b"".join(_streams_in(file.read(), _DECOMPRESSORS[compression])))
+            yield io.BytesIO(b"".join(_streams_in(file, _DECOMPRESSORS[compression])))
         else:
             yield fsspec.compression.compr[compression](file, mode="rb")
 
@@ -110,14 +112,19 @@ def _sole_file_of(archive: zipfile.ZipFile) -> str:
     return names[0]
 
 
-def _streams_in(packed: bytes, decompressor: Callable[[], Any]) -> Iterator[bytes]:
+def _streams_in(file: Any, decompressor: Callable[[], Any]) -> Iterator[bytes]:
     """Python's own readers take a spoiled later stream for the file's end. PyArrow's refuses an empty one."""
-    while packed:
-        stream = decompressor()
+    stream, rest = decompressor(), b""
+    while packed := rest or file.read(_PACKED_BLOCK_BYTES):
+        rest = b""
+        if stream.eof:
+            if not (packed := packed.lstrip(b"\0")):  # Padding may follow a stream.
+                continue
+            stream = decompressor()
         yield stream.decompress(packed)
-        if not stream.eof:
-            raise ValueError("it has been cut short")
-        packed = stream.unused_data.lstrip(b"\0")  # Padding may follow a stream.
+        rest = stream.unused_data
+    if not stream.eof:
+        raise ValueError("it has been cut short")
 
 
 def _read_csv(file: Any, label: str, text: str | None) -> Any:

@@ -14,7 +14,7 @@ from functools import cached_property
 from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec, PathFinder
 from typing import NamedTuple
 
-from .._import_witness import digest_on_disk, digest_when_loaded, installation_of, is_standard, witnessed
+from .._import_witness import digest_on_disk, digest_when_loaded, installation_of, is_standard, spec_of, witnessed
 from .import_times import earliest_import_of
 from .pickling import digest_of
 
@@ -109,7 +109,7 @@ class Imports:
 
     def _look_at_imports(self, imported_since: float) -> Code:
         code, count, own = self._latest
-        if len(sys.modules) + len(_done_without) == count and all(_spec_if_imported(spec.name) is spec for spec in own):
+        if len(sys.modules) + len(_done_without) == count and all(_is_as_noted(spec, code) for spec in own):
             return code
         names = list(sys.modules)
         specs = [spec for spec in map(_spec_if_imported, names) if spec and not is_standard(spec)]
@@ -137,12 +137,19 @@ def current_folders() -> list[bytes]:
         return []
 
 
+def _is_as_noted(spec: ModuleSpec, code: Code) -> bool:
+    loaded, noted = digest_when_loaded(spec), code.modules.get(spec.name)
+    return _spec_if_imported(spec.name) is spec and (loaded is None or (noted is not None and noted.digest == loaded))
+
+
 def _spec_if_imported(name: str) -> ModuleSpec | None:
-    try:  # Plain access would load a lazy module.
-        spec = object.__getattribute__(sys.modules.get(name), "__spec__")
-    except (AttributeError, TypeError):
-        return None
-    return spec if isinstance(spec, ModuleSpec) and spec.has_location and spec.name == name != "__main__" else None
+    module = sys.modules.get(name)
+    spec = spec_of(module)
+    if spec is not None and spec.name == name != "__main__":
+        return spec
+    # A module that has run may have put another object in its place.
+    found, _ = witnessed.get(name, (None, None))
+    return found if module is not None and found is not None and digest_when_loaded(found) else None
 
 
 def _find(name: str) -> ModuleSpec | None:
@@ -173,12 +180,12 @@ def _matches_workers_copies(spec: ModuleSpec | None, used: Module) -> bool:
 
 def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | None:
     """Unless its import was witnessed, a file shows what was imported only if it is older than that can be."""
+    if loaded := digest_when_loaded(spec):
+        return loaded
     for known in witnessed, _seen:
         seen, digest = known.get(spec.name, (None, None))
         if seen is spec:
             return digest
-    if loaded := digest_when_loaded(spec):
-        return loaded
     digest = digest_on_disk(spec)
     with suppress(OSError):  # It may be in an archive.
         changed_at = os.stat(str(spec.origin)).st_ctime
