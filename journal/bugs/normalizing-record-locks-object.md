@@ -10,7 +10,7 @@ with 100 such vectors failed every change. So did a queue whose comparator never
 **Fix.** Two rules.
 
 1. What the user's code does by itself is no difference. Where a record differs, `Remaking` runs its accessors and constructor on the live one, with no storing between
-   them, and excuses the components that this changes. The others are still judged. A whole number or a text must settle, so `cents *= 100` is still refused. Items that
+   them, and excuses the components that this changes. The others are still judged. The record must [settle](record-compounds-inside-containers.md), so `cents *= 100` is still refused. Items that
    swap places pass if the comparator says the same of them both ways. Of a comparator's parts, only those that read the instance or a field's container are compared.
    Primitive fields are set again after sorting, so a comparator may count in one.
 2. A call is refused only for a field that it newly spoils. If there is a difference, the state before the call gets the same trial, and fields that differ there too pass.

@@ -120,30 +120,30 @@ final class Implementation {
     /** A field that already did not come back, as a release may have stored it, would otherwise fail every call. */
     private void requireComesBack(byte[] before, StoredFields.Instance live, byte[] after)
             throws ReflectiveOperationException {
-        Map<Field, String> differences = differencesOnTrial(live, after);
+        Map<Field, String> differences = live.differencesOnTrial(after, this::restoreOnTrial);
         Meter meter = Meter.current();
         if (!differences.isEmpty() && !Arrays.equals(before, Program.BLANK) && meter.overrun() == null) {
             meter.beginTrial();
             StoredFields.Instance untouched = fields.restore(construct(), before);
             differences
                     .keySet()
-                    .removeAll(differencesOnTrial(untouched, untouched.save()).keySet());
+                    .removeAll(untouched
+                            .differencesOnTrial(untouched.save(), this::restoreOnTrial)
+                            .keySet());
         }
         if (!differences.isEmpty()) {
             throw new IllegalArgumentException(differences.values().iterator().next());
         }
     }
 
-    /** None if a limit has been passed, as the call then fails anyway. */
-    private Map<Field, String> differencesOnTrial(StoredFields.Instance live, byte[] state)
-            throws ReflectiveOperationException {
+    private StoredFields.@Nullable Instance restoreOnTrial(byte[] state) throws ReflectiveOperationException {
         Meter meter = Meter.current();
         if (meter.overrun() != null) {
-            return Map.of();
+            return null;
         }
         meter.beginTrial();
         StoredFields.Instance restored = fields.restore(construct(), state);
-        return meter.overrun() == null ? live.differencesFrom(restored) : Map.of();
+        return meter.overrun() == null ? restored : null;
     }
 
     private static @Nullable Object[] decode(Contract.Signature signature, ByteReader in) {

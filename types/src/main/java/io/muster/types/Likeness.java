@@ -51,10 +51,7 @@ final class Likeness {
     String difference(@Nullable Object live, @Nullable Object restored) throws IllegalAccessException {
         if (live == null || restored == null) {
             return live == null && restored == null ? null : changed(live, restored);
-        } else if (live instanceof String
-                || live instanceof Number
-                || live instanceof Boolean
-                || live instanceof Enum) {
+        } else if (isPlain(live)) {
             return live.equals(restored) ? null : changed(live, restored);
         }
         boolean isContainer = live instanceof Collection || live instanceof Map;
@@ -120,6 +117,15 @@ final class Likeness {
                 ? null
                 : "its comparator reads something that would not come back with it: let it read only fields, through"
                         + " `this`, or containers that they always hold";
+    }
+
+    /** How often a record has differed so far. What {@link Remaking} excuses once may go on at every call. */
+    long remakings() {
+        return remaking.timesAsked();
+    }
+
+    static boolean isPlain(Object value) {
+        return value instanceof String || value instanceof Number || value instanceof Boolean || value instanceof Enum;
     }
 
     private static boolean isItem(Object value) {
@@ -278,7 +284,7 @@ final class Likeness {
         return hash;
     }
 
-    private static long mix(long hash) {
+    static long mix(long hash) {
         long spread = (hash + 1) * 0x9E3779B97F4A7C15L;
         return spread ^ (spread >>> 29);
     }

@@ -19,8 +19,14 @@ final class Remaking {
     /** A constructor may change an array in place, so none is run twice on one record. */
     private final IdentityHashMap<Record, Set<Field>> known = new IdentityHashMap<>();
 
-    /** Leaves out a whole number or a text that would change again at every call. */
+    private long timesAsked;
+
+    long timesAsked() {
+        return timesAsked;
+    }
+
     Set<Field> changedIn(Record record) throws IllegalAccessException {
+        timesAsked++;
         Set<Field> changed = known.get(record);
         if (changed != null) {
             return changed;
@@ -33,9 +39,7 @@ final class Remaking {
             for (Field field : Reach.fieldsOf(record)) {
                 Object value = field.get(record);
                 Object other = field.get(remade);
-                if (!Likeness.isSame(value, other)
-                        && likeness.difference(value, other) != null
-                        && settles(field, remade)) {
+                if (!Likeness.isSame(value, other) && likeness.difference(value, other) != null) {
                     changed.add(field);
                 }
             }
@@ -56,16 +60,6 @@ final class Remaking {
             }
         }
         return changes;
-    }
-
-    /** Rounding may move a fraction's last bit for ever. */
-    private static boolean settles(Field field, Object remade) throws IllegalAccessException {
-        Object value = field.get(remade);
-        if (!(value instanceof Long || value instanceof Integer || value instanceof String)) {
-            return true;
-        }
-        Object again = remake(remade);
-        return again != null && value.equals(field.get(again));
     }
 
     /** Null if its code throws. */

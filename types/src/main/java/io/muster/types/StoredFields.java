@@ -42,12 +42,22 @@ final class StoredFields implements Conversion.Past {
         }
     }
 
+    interface Trial {
+        /** Null if a limit has been passed, as the call then fails anyway. */
+        @Nullable
+        Instance restore(byte[] state) throws ReflectiveOperationException;
+    }
+
+    private static final String UNSETTLED = "a record in it would change again at later calls, as its constructor runs"
+            + " for each: let a factory method make that change";
+
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
 
     /** After a field's name, it holds the {@link Boxes} of the value before it. */
     private static final String BOXES = " boxes";
 
+    private static final int MAX_SETTLING_STEPS = 3;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Map<String, StoredField> fields = new TreeMap<>();
@@ -336,19 +346,62 @@ final class StoredFields implements Conversion.Past {
             return (lastChangedIn == 0 ? out : out.varint(lastChangedIn)).toArray();
         }
 
-        /** For each field in which the other instance would not act as this one, a sentence that names it and says why. */
-        Map<Field, String> differencesFrom(Instance restored) throws IllegalAccessException {
+        /** For each field in which its restored copy would not act as this instance, a sentence that names it and says why. */
+        Map<Field, String> differencesOnTrial(byte[] state, Trial trial) throws ReflectiveOperationException {
+            Instance restored = trial.restore(state);
+            if (restored == null) {
+                return Map.of();
+            }
+            Set<Field> remade = new LinkedHashSet<>();
             Likeness likeness = new Likeness(object, restored.object, initialContainers());
             Map<Field, String> differences = new LinkedHashMap<>();
             for (boolean ofComparators : new boolean[] {false, true}) {
                 for (StoredField stored : fields.values()) {
+                    long remakings = likeness.remakings();
                     String difference = difference(likeness, stored.field, restored, ofComparators);
                     if (difference != null) {
                         differences.putIfAbsent(stored.field, blame(stored.field, difference));
+                    } else if (likeness.remakings() > remakings) {
+                        remade.add(stored.field);
                     }
                 }
             }
+            remade.removeAll(differences.keySet());
+            if (!remade.isEmpty()) {
+                restored.unsettledOf(remade, trial).forEach(field -> differences.put(field, blame(field, UNSETTLED)));
+            }
             return differences;
+        }
+
+        /** Those whose records go on changing as later calls store and restore them. Small steps may take a few to end. */
+        private Set<Field> unsettledOf(Set<Field> remade, Trial trial) throws ReflectiveOperationException {
+            Set<Field> unsettled = new LinkedHashSet<>(remade);
+            Set<Field> settling = new HashSet<>(remade);
+            Instance last = this;
+            for (int step = 0; step < MAX_SETTLING_STEPS && !settling.isEmpty(); step++) {
+                Meter.current().beginTrial(); // The time that comparing has taken is not the accessors'.
+                Instance next;
+                try {
+                    next = trial.restore(last.save());
+                } catch (IllegalArgumentException _) {
+                    break;
+                }
+                if (next == null) {
+                    break;
+                }
+                for (Field field : List.copyOf(settling)) {
+                    Outline before = new Outline(field.get(last.object));
+                    Outline after = new Outline(field.get(next.object));
+                    if (before.differsOnlyByRoundingFrom(after)) {
+                        unsettled.remove(field);
+                    }
+                    if (!unsettled.contains(field) || !before.differsLittleFrom(after)) {
+                        settling.remove(field);
+                    }
+                }
+                last = next;
+            }
+            return unsettled;
         }
 
         private @Nullable String difference(Likeness likeness, Field field, Instance restored, boolean ofComparators)

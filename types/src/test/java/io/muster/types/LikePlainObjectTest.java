@@ -94,7 +94,6 @@ class LikePlainObjectTest {
     Map<Long, Long> m = new TreeMap<>(); Queue<Long> f = new PriorityQueue<>(Comparator.comparing(m::get)); | if (n == 2) m.remove(1L); else { m.put(n, -n); f.add(n); } return "" + f; | f: sorting it threw
     Map<Long, Long> m = new TreeMap<>(); Set<Long> f = new TreeSet<>(Comparator.comparing(m::get)); | if (n == 2) m = new TreeMap<>(m); else { m.put(n, -n); f.add(n); } return "" + f; | its comparator reads
     record R(List<Long> a) { R { if (a.isEmpty()) throw new IllegalStateException("empty"); } } R f = new R(new ArrayList<>(List.of(1L))); | if (n == 2) f.a().clear(); return "" + f; | empty
-    record R(long cents) { R { cents *= 100; } } R f; | if (n == 2) f = new R(1); return "" + f; | in cents, the Long 100 would come back as the Long 10000
     Set<List<Long>> f = new HashSet<>(List.of(new ArrayList<>(), new ArrayList<>(List.of(1L)))); | if (n == 2) f.forEach(List::clear); return "" + f.size(); | 2 items would come back as 1
     record R(String a, Object b) { public String a() { return a == null ? "" : a; } } R f; | f = new R(null, n == 2 ? new TreeMap<>(Collections.reverseOrder()) : n); return ""; | in b, a map in reverse order
     Map<Long, Long> m = new TreeMap<>(); Queue<Long> f = Collections.checkedQueue(new PriorityQueue<>(Comparator.comparing(m::get)), Long.class); | if (n == 2) m.remove(1L); else { m.put(n, -n); f.add(n); } return "" + f; | would come back as a list
@@ -118,6 +117,7 @@ class LikePlainObjectTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
     record R(long cents) {} R f = new R(1); | record R(long cents) { R { cents *= 100; } } R f;
+    record R(double cents) {} R f = new R(1); | record R(double cents) { R { cents *= 100; } } R f;
     List<Long> f = List.of(1L); | List<Long> f = new ArrayList<>() { public boolean add(Long x) { return false; } };
     Queue<Long> f = new ArrayDeque<>(List.of(1L, 2L)); | Queue<Long> f = Collections.checkedQueue(new PriorityQueue<>(Comparator.comparing(x -> 1 / (x - 1))), Long.class);
     """)
@@ -143,12 +143,54 @@ class LikePlainObjectTest {
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedToFail("only a component that is itself a whole number or a text must settle")
-    void aRecordThatScalesAFractionIsRefusedOrKept() throws Exception {
-        String fields = "record R(double cents) { R { cents *= 100; } } R f;";
-        assertThat(refusalsOf(fields, "if (n == 2) f = new R(1); return \"\" + f;"))
-                .hasSizeLessThan(2);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    record R(long cents) { R { cents *= 100; } } R f; | new R(1)
+    record R(double cents) { R { cents *= 100; } } R f; | new R(1)
+    record R(double x) { R { x *= 1.000001; } } R f; | new R(1e-30)
+    record R(double x) { R { x = -x; } } R f; | new R(1)
+    record R(double most, double share) { R { share /= 100; } } R f; | new R(Double.MAX_VALUE, 5)
+    record R(double x) { public double x() { return x + 1; } } R f; | new R(1)
+    record R(double x) { R { if (x > 1000) throw new IllegalStateException(); x *= 100; } } R f; | new R(1)
+    record R(long[] a) { R { a = Arrays.stream(a).map(x -> x * 100).toArray(); } } R f; | new R(new long[] {1})
+    record R(long[] a) { R { a[0] *= 100; } } R f; | new R(new long[] {1})
+    record R(float[] a) { R { a[1] /= 255; } } Set<R> f; | Set.of(new R(new float[] {Float.NaN, 128}))
+    record R(io.muster.protocol.NdArray a) { R { ((double[]) a.elements())[0] *= 2; } } R f; | new R(io.muster.protocol.NdArray.of(new double[] {1}, 1, 1))
+    record R(List<String> a) { R { a = a.stream().map(p -> "/data/" + p).toList(); } } R f; | new R(List.of("a"))
+    record R(List<Long> a) { R { a = List.copyOf(a.reversed()); } } R f; | new R(List.of(1L, 2L))
+    record R(Map<String, Double> a) { R { a.replaceAll((k, x) -> x * 2); } } R f; | new R(new HashMap<>(Map.of("a", 1.0)))
+    record M(long c) {} record R(M m) { R { m = new M(m.c * 100); } } Map<Long, R> f; | Map.of(1L, new R(new M(1)))
+    record R(boolean on) { R { on = !on; } } List<R> f; | List.of(new R(true))
+    """)
+    void aRecordThatWouldChangeAtEveryCallIsRefused(String fields, String value) throws Exception {
+        assertThat(refusalsOf(fields, "if (n == 2) f = " + value + "; return \"\" + (f == null);"))
+                .singleElement()
+                .asString()
+                .contains("Cone.f: a record in it would change again");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    double[] a | double s = Math.sqrt(Arrays.stream(a).map(x -> x * x).sum()) + 1e-8; a = Arrays.stream(a).map(x -> x / s).toArray(); | r.doubles(300).toArray()
+    double[] a | double m = Arrays.stream(a).average().orElse(0); for (int i = 0; i < 3; i++) a[i] -= m; | new double[] {1e9 * n + 0.1, 0.1, 0.1 - 1e9 * n}
+    double a, double b | double s = Math.hypot(a, b) + 1e-5; a /= s; b /= s; | r.nextDouble() / 10, 0.01
+    float[] a | float s = 0; for (float x : a) s += x; for (int i = 0; i < a.length; i++) a[i] /= s; | ones(k == 0 ? 60_000 : 1)
+    double a, double b, double c | double m = (a + b + c) / 3; a -= m; b -= m; c -= m; | 0.1 * k, 0.1 * (k + 1), 0.1 * (k + 2)
+    float[] a | float s = 0; for (float x : a) s += x; for (int i = 0; i < a.length; i++) a[i] /= s; | new float[] {r.nextFloat(), r.nextFloat(), r.nextFloat(), 0}
+    double a, double b, double nan, double zero, double most | double s = a + b; a /= s; b /= s; zero = -zero; | r.nextDouble(), 0.3, Double.NaN, -0.0, 1 / 0.0
+    double a, double b, double cents | double s = a + b; a /= s; b /= s; cents = Math.round(cents * 100) / 100.0; | r.nextDouble(), 0.3, r.nextDouble()
+    Map<String, Double> a | double s = a.values().stream().mapToDouble(x -> x).sum(); a = new HashMap<>(a); a.replaceAll((k, x) -> x / s); | Map.of("a", r.nextDouble(), "q", 0.3, "z", 0.7)
+    double a, double b, Set<long[]> c, Set<String> d | double s = a + b; a /= s; b /= s; c = new HashSet<>(c); d = Set.copyOf(d); | r.nextDouble(), 0.3, Set.of(new long[1], new long[2], new long[3]), Set.of("a", "b", "c")
+    """)
+    void aRecordThatOnlyRoundingChangesIsKept(String components, String constructor, String arguments)
+            throws Exception {
+        String fields = """
+            record R(%s) { R { %s } } List<R> f = new ArrayList<>();
+            static float[] ones(int n) { float[] a = new float[n]; Arrays.fill(a, 1); return a; }
+            """.formatted(components, constructor);
+        String body = "Random r = new Random(n); f.clear(); for (int k = 0; k < 50; k++) f.add(new R(%s)); return \"\";"
+                .formatted(arguments);
+        assertThat(refusalsOf(fields, body)).isEmpty();
     }
 
     private static Program.Run poke(TypeJar jar, byte[] state, long argument) {
