@@ -144,6 +144,16 @@ def test_a_wide_tables_passes_keep_their_limit_and_give_the_same_model(night, ki
     assert nodes_of(forest.set_params(run=night).fit(X, y)) == expected
 
 
+def test_the_size_of_passes_does_not_change_a_model_whose_nodes_try_further_features(monkeypatch):
+    X = numpy.random.default_rng(0).random((3000, 12))
+    X[:, 6:] = 0
+    forest = RandomForestRegressor(2, max_features=2, min_samples_leaf=20, growth="levels", random_state=0)
+    expected = nodes_of(forest.fit(X, X.sum(axis=1)))
+    for pass_bytes in (1 << 15, 1 << 17):
+        monkeypatch.setattr("muster._forest.grove.PASS_BYTES", pass_bytes)
+        assert nodes_of(forest.fit(X, X.sum(axis=1))) == expected
+
+
 def test_passes_shrink_until_small_heaps_take_them(request, monkeypatch):
     monkeypatch.setenv("MUSTER_JAVA_OPTS", "-Xmx256m")
     nodes = request.getfixturevalue("doomed_cluster").nodes

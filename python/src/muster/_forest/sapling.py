@@ -87,7 +87,10 @@ class Sapling:
         self.depth = int(born[:, 1].max(initial=self.depth))
         # As in scikit-learn, a node whose features were all constant tries further ones.
         again = current[~is_split] + [0, 0, self._recipe.max_features]
-        self._open = numpy.vstack([waiting, self._splittable(born), self._splittable(again)])
+        # Nodes' numbers choose their features, so the line's order must not depend on how many nodes a pass holds.
+        origins = numpy.concatenate([numpy.flatnonzero(is_split).repeat(2), numpy.flatnonzero(~is_split)])
+        following = numpy.vstack([born, again])[origins.argsort(kind="stable")]
+        self._open = numpy.vstack([waiting, self._splittable(following)])
 
     def _splittable(self, leaves: Array) -> Array:
         nodes, depths, tried = leaves.T
