@@ -95,6 +95,22 @@ def test_a_body_that_stopped_early_does_not_count_in_the_reopened_set(client):
     assert client.counter("sum").get() == 3
 
 
+def test_renewals_go_on_after_a_loop_whose_lease_was_refused(client):
+    with fails_with(DidNotHappenError, Status.BAD_ARGUMENT):
+        client.tasks("endless", 1, lease=1e12).run(id)
+    tasks = client.tasks("level", 1, lease=3)
+
+    def body(task):
+        tasks.abort("stop")
+        for _ in range(1200):
+            task.check()
+            time.sleep(0.05)
+        pytest.fail("check() did not raise")
+
+    with fails_with(DidNotHappenError, Status.ABORTED):
+        tasks.run(body)
+
+
 def test_a_body_hears_of_an_abort_though_its_lease_has_ended(client):
     tasks = client.tasks("level", 3, lease=0.3)
 

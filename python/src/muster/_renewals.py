@@ -204,7 +204,8 @@ class Renewals:
             self._wakes_at = min(self._due.copy().values(), default=None)
             if self._wakes_at is None:
                 return None
-            self._changed.wait(self._wakes_at - monotonic())
+            # A lease that the cluster will refuse may be too long for any timer.
+            self._changed.wait(min(self._wakes_at - monotonic(), RENEW_EVERY))
             now = monotonic()
             holders = [holder for holder, due in self._due.copy().items() if due <= now]
             for holder in holders:
