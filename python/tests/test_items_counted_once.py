@@ -1,6 +1,7 @@
 """A run that goes on without an item must not be given an earlier round's item in a later round."""
 
 import contextlib
+import gc
 import pickle
 from array import array
 
@@ -30,7 +31,6 @@ def count(me, number, value):
     me.step(f"round {number}").counter("sum").add(value)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release is not compared with a recorded confirm")
 @pytest.mark.parametrize("way", ["numbered", "keyed"])
 def test_a_rerun_that_skips_a_confirmed_item_does_not_count_it_in_its_next_round(run, client, way):
     def two_rounds(me):
@@ -58,7 +58,57 @@ def test_a_rerun_that_skips_a_confirmed_item_does_not_count_it_in_its_next_round
     assert client.counter("sum").get() in (1, 11)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy passes for a job that was tried twice")
+@pytest.mark.parametrize("again", ["in a rerun", "after a resume"])
+def test_nor_does_one_whose_copy_skips_it(run, client, again):
+    def job(me, error=None):
+        with contextlib.suppress(TimeoutError), pickle.loads(pickle.dumps(me)).step("job").queue("jobs").receive() as x:
+            if error:
+                raise error
+            return x
+
+    client.queue("jobs").put(1)
+    with worker(run) as first, worker(run) as rerun:
+        count(first, 0, job(first))
+        me = rerun if again == "in a rerun" else first
+        me.resume()
+        job(me, TimeoutError)
+        with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+            count(me, 1, job(me))
+        me.resume()
+        count(me, 0, job(me))
+    assert client.counter("sum").get() == 1
+
+
+def test_a_rerun_goes_on_if_another_try_of_its_job_has_confirmed_the_item(run, client):
+    client.queue("jobs").put(1)
+    with worker(run) as first:
+        first.step("job").queue("jobs").take()
+    with worker(run) as rerun:
+        slow, quick = (pickle.loads(pickle.dumps(rerun)).step("job").queue("jobs") for _ in range(2))
+        with contextlib.suppress(TimeoutError), slow.receive():
+            with quick.receive() as value:
+                pass
+            raise TimeoutError
+        count(rerun, 0, value)
+    assert client.counter("sum").get() == 1
+
+
+@pytest.mark.parametrize("way", ["numbered", "keyed"])
+def test_a_rerun_receives_again_where_its_first_run_did_or_where_it_saw_nothing(run, client, way):
+    client.queue("jobs").put(1)
+    for is_rerun in False, True:
+        with worker(run) as me:
+            jobs = (me if way == "numbered" else me.step("job")).queue("jobs")
+            jobs.release(jobs.receive().lease)
+            if is_rerun:
+                jobs.receive()  # As after an interrupt.
+                gc.collect()
+            with jobs.receive() as value:
+                pass
+            count(me, 0, value)
+    assert client.counter("sum").get() == 1
+
+
 def test_an_item_that_a_copy_confirmed_late_is_not_counted_in_two_rounds(run, client, monkeypatch):
     delayed, may_arrive = [], []
     give_back = StepConfirm.give_back

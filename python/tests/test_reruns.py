@@ -408,9 +408,10 @@ def test_a_rerun_that_releases_a_confirmed_item_cannot_pass_it(run, client):
     with worker(run) as rerun:
         jobs = rerun.queue("jobs")
         jobs.release(jobs.receive().lease)
-        with diverges():
-            rerun.counter("failures").add()
-        jobs.release(jobs.receive().lease)
+        for call in rerun.counter("failures").add, jobs.receive, lambda: rerun.checkpoint(b""):
+            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+                call()
+        rerun.resume()
         with jobs.receive() as job:
             assert job == "a"
         assert jobs.take() == "b"

@@ -82,7 +82,9 @@ class LeaseKeeper:
         name, program = LeaseName(frames.target_of(operation), number), self._own.engine.tracker.program
         lease = self._held.get(name)
         if isinstance(grant, Delivery):
-            for held in lease, None if program is None else program.items.get(name):
+            if (item := None if program is None else program.items.get(name)) is not None:
+                item.is_read = partial(getattr, grant._custody, "is_known")
+            for held in lease, item:
                 if held is not None:
                     held.is_left = partial(grant._custody.is_over, weakref.ref(grant))
         if lease is not None and not is_kept:

@@ -6,6 +6,7 @@ from collections import Counter
 from contextlib import suppress
 
 from .._errors import LAST_RECORDED, Status
+from .._typing import Any
 from .._wire import frames
 from .._wire.primitives import text
 from . import outcomes
@@ -15,6 +16,7 @@ from .items import Received, Unconfirmed
 from .keys import STEP, key_of
 from .procedures import Course, Procedure, Procedures, RequestFailedError
 from .program import InLine, Program
+from .release_notes import RecordName
 from .request import Options, Request
 
 
@@ -40,6 +42,7 @@ def resume_attempts(resume: InLine, loaded: Counter[int]) -> Course[None]:
     program, notes = resume.program, resume.program.release_notes
     if not notes.may_have_readers():
         return
+    yield from notes.disown_records(resume)
     later = yield from notes.unspent(resume, (yield from notes.names(resume)), loaded)
     if later or program.unconfirmed_steps or loaded != program.spent_attempts:
         program.resumes += 1
@@ -73,15 +76,14 @@ def _record(follower: InLine, step: str, item: Unconfirmed, is_own: bool = True)
     """Returns whether that has spent the attempt. A resume forgives a client's own item meanwhile."""
     program = follower.program
     operation = yield from item.operation(follower)
-    yield from own_up(follower, step, item.number, item.lease)
+    yield from own_up(follower, RecordName(step, item.number, item.lease, is_unconfirmed=True), item.try_id)
     result = yield from follower.make(call_of_step(operation, program, step, item.number))
     if result.status > LAST_RECORDED and result.status is not Status.CONFLICT:
         raise RequestFailedError(outcomes.unknown(result))
     if is_own and program.unconfirmed_steps.get(step) is not item:
         return False
     rival = None if is_own else item.rival_in(result)
-    lease = rival[0] if rival else None
-    if rival is not None and (yield from program.release_notes.is_own_record(follower, step, item.number, lease)):
+    if rival is not None and (yield from _is_of_another_try(follower, step, item, rival)):
         is_spent = Unconfirmed.is_record(rival)  # A job was tried twice, and only the try that lost is out of step.
     else:
         is_spent = item.is_settled_by(result)
@@ -91,11 +93,17 @@ def _record(follower: InLine, step: str, item: Unconfirmed, is_own: bool = True)
     return is_spent
 
 
-def own_up(writer: InLine, step: str | None, attempt: int, lease: int | None) -> Course[None]:
-    """Lets the run's forks and copies tell the record of this receive from a twin's."""
+def _is_of_another_try(reader: InLine, step: str, item: Unconfirmed, rival: list[Any]) -> Course[bool]:
+    """A try that has lost to its own late confirm has no other whose result the original could use."""
+    record = RecordName(step, item.number, rival[0] if rival else None, Unconfirmed.is_record(rival))
+    return (yield from reader.program.release_notes.owner_of(reader, record)) not in (None, item.try_id)
+
+
+def own_up(writer: InLine, record: RecordName, try_id: str) -> Course[None]:
+    """Lets the run's forks and copies tell which try a record is of, and so that it is not just a twin's."""
     program = writer.program
-    if step is not None and (program.inherited or program.release_notes.may_have_readers()):
-        yield from program.release_notes.own_up(writer, step, attempt, lease)
+    if program.inherited or program.release_notes.may_have_readers():
+        yield from program.release_notes.own_up(writer, record, try_id)
 
 
 def tell_copies(

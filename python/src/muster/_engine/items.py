@@ -10,9 +10,11 @@ from .keys import Keys
 from .procedures import Course, Procedure, RequestFailedError
 from .request import Options, Request
 
-_ANOTHER_ITEM = "another run of this client got something else where this run released or lost an item: stop, or resume"
+_ANOTHER_ITEM = (
+    "this run released or lost an item where a run of this client confirmed one or got something else: stop, or resume"
+)
 
-ItemFields = tuple[int, int, bytes]
+ItemFields = tuple[int, int, bytes, str]
 
 
 class Unconfirmed:
@@ -27,13 +29,15 @@ class Unconfirmed:
     #: The name of the release note that tells the client's forks and copies of it.
     note: str | None = None
 
-    def __init__(self, number: int, keys: Keys | None, lease: int, operation: bytes) -> None:
+    def __init__(self, number: int, keys: Keys | None, lease: int, operation: bytes, try_id: str) -> None:
         #: For a step, the attempts that its key had spent before.
         self.number = number
         self.keys = keys
         self.lease = lease
         #: It ends with False.
         self._operation = operation
+        #: Of the try that went on without it.
+        self.try_id = try_id
 
     @staticmethod
     def is_record(recorded: list[Any]) -> bool:
@@ -57,27 +61,25 @@ class Unconfirmed:
 
     def fields(self, was_lost: bool = False) -> ItemFields:
         """For a fork or a copy."""
-        return self.number, self.lease, self.operation_if(was_lost or self.is_known_lost())
+        return self.number, self.lease, self.operation_if(was_lost or self.is_known_lost()), self.try_id
 
     @staticmethod
     def from_fields(fields: ItemFields) -> Unconfirmed:
-        attempt, lease, operation = fields
-        return Unconfirmed(attempt, None, lease, operation)
+        attempt, lease, operation, try_id = fields
+        return Unconfirmed(attempt, None, lease, operation, try_id)
 
     def is_settled_by(self, recorded: Result) -> bool:
-        """Fails the request if another run got something else there, which the caller would take for its next item."""
+        """Fails the request if something else is recorded there, which the caller would take for its next item."""
         if self.rival_in(recorded) is not None:
             raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, _ANOTHER_ITEM))
-        if recorded.status:
-            return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
-        return self.is_record(recorded.value)  # A confirmed item has left its queue, so to pass it would be to lose it.
+        return recorded.status in (Status.OK, Status.WRONG_TYPE)  # After that the queue's name has another use.
 
     def rival_in(self, recorded: Result) -> list[Any] | None:
-        """The record, if it holds another item or answer. It is empty if there was no item."""
+        """The record, if it holds another item or answer, or a confirm. It is empty if there was no item."""
         if recorded.status:
             return [] if recorded.status is Status.DELETED else None
         record = recorded.value or []
-        is_same = record[:1] == [self.lease] or (self.is_record(record) and self._is_like(record))
+        is_same = self.is_record(record) and (record[0] == self.lease or self._is_like(record))
         return None if is_same else record
 
     def _is_like(self, twins_record: list[Any]) -> bool:
@@ -101,11 +103,14 @@ class Received:
 
     #: Whether its holder can no longer end it.
     is_left: Callable[[], bool] | None = None
+    #: Whether its holder has looked at it.
+    is_read: Callable[[], bool] | None = None
 
     def __init__(self, options: Options, record: list[Any] | None, if_unconfirmed: Unconfirmed | None) -> None:
         self.options = options
         #: Whether it is from an earlier run's record, and so has no lease.
         self.is_recorded = record is not None
+        self.was_confirmed = record is not None and not Unconfirmed.is_record(record)
         self.was_lost = record is not None and record[2:] == [True]
         #: None for a chosen number, which can just be used again.
         self.if_unconfirmed = if_unconfirmed

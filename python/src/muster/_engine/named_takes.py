@@ -15,6 +15,7 @@ from .leases import HeldLeases, LeaseName, Leasing
 from .numbered import Numbered
 from .procedures import Course, Debt, Procedures, RequestFailedError
 from .program import Program, Recorded
+from .release_notes import RecordName
 from .request import Request
 from .steps import Step
 from .timing import NEVER
@@ -32,6 +33,12 @@ _TWINS_ITEM = Result(
     Status.LEASE_LOST,
     "another run of this client has received something else here, so the item goes back to its queue",
 )
+
+
+def _own_up(writer: Recorded, lease: int | None) -> Course[None]:
+    if isinstance(writer, Step) and (step := writer.request.options.step) is not None:
+        record = RecordName(step, writer.attempt or 0, lease, is_unconfirmed=False)
+        yield from own_up(writer, record, writer.program.try_id)
 
 
 class _NamedTake(Recorded, Leasing):
@@ -165,8 +172,8 @@ class _NamedTake(Recorded, Leasing):
             raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, message))
         if status not in _WITHOUT_ITEM:
             self.value_of(self.lease.request)
-        if receives and isinstance(self, Step):
-            yield from own_up(self, self.request.options.step, self.attempt or 0, None)
+        if receives:
+            yield from _own_up(self, None)
         self._removal = self._operation(grant[0]) if grant else None
         result = yield from self.record(self._removal or self._operation(*_WITHOUT_ITEM[status]))
         if result.status is Status.LEASE_LOST:
@@ -207,7 +214,7 @@ class _NamedTake(Recorded, Leasing):
                 raise
             return None
         number = self.attempt or 0 if isinstance(self, Step) else self.program.next
-        return Unconfirmed(number, self.keys and self.keys.copy(), grant[0], operation)
+        return Unconfirmed(number, self.keys and self.keys.copy(), grant[0], operation, self.program.try_id)
 
     def _confirm(self, *arguments: object) -> Course[Result]:
         """The number 0 only asks for the record."""
@@ -239,8 +246,7 @@ class _NamedConfirm(Recorded, Debtor):
         self._take_from_caller()
         yield from self.enter()
         target, number = self._lease
-        if isinstance(self, Step) and not self._received.is_recorded:
-            yield from own_up(self, self.request.options.step, self.attempt or 0, number)
+        yield from _own_up(self, number)
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
             self._is_lost = True

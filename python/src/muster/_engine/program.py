@@ -56,6 +56,8 @@ class Program:
         #: How many of the original's resumes have changed those, as far as this copy knows.
         self.resumes = 0
         self.job = ""
+        #: Each fork and each unpickling has its own.
+        self.try_id = ""
         #: How often it has moved on, or has stored or loaded its place.
         self.moves = 0
         #: None until the run has begun. Under turn 0, a call only looks for its record.
@@ -91,6 +93,7 @@ class Program:
         for step, fields in so_far.unnoted:
             self.unconfirmed_steps.setdefault(step, Unconfirmed.from_fields(fields))
         self.job, self.resumes, self.spent_attempts = so_far.job, so_far.resumes, Counter(so_far.spent)
+        self.try_id = os.urandom(8).hex()
 
     def attempts_so_far(self) -> AttemptsSoFar:
         """Any thread may call this."""
@@ -140,7 +143,9 @@ class Program:
             name, item = next(iter(self.items.items()))
             if item.is_left is None or not item.is_left():
                 return
-            self.go_on_without(item)
+            # A caller that an interrupt has kept from seeing a confirmed item repeats its receive.
+            if not item.was_confirmed or (item.is_read is not None and item.is_read()):
+                self.go_on_without(item)
             del self.items[name]
 
 

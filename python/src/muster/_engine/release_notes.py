@@ -10,7 +10,7 @@ import os
 from collections import Counter
 
 from .._errors import OutcomeUnknownError, Status
-from .._typing import Any
+from .._typing import Any, NamedTuple
 from .._wire import frames
 from . import outcomes
 from .calls import Call
@@ -28,6 +28,19 @@ def _count_fork() -> None:
 
 
 os.register_at_fork(before=_count_fork)
+
+
+class RecordName(NamedTuple):
+    """Of a keyed receive."""
+
+    step: str
+    attempt: int
+    #: None if there was no item.
+    lease: int | None
+    is_unconfirmed: bool
+
+    def key(self) -> str:
+        return f"{key_of(STEP, self.step):x}/{self.attempt}/{self.lease}/{self.is_unconfirmed:d}"
 
 
 class ReleaseNotes:
@@ -94,20 +107,26 @@ class ReleaseNotes:
                 found.append((step, item))
         return found
 
-    def own_up(self, writer: Procedure, step: str, attempt: int, lease: int | None) -> Course[None]:
+    def own_up(self, writer: Procedure, record: RecordName, try_id: str) -> Course[None]:
         """Before a receive's record is made. If this finds no room, that record merely passes for another run's."""
-        yield from writer.make(Call(self._on_own_records("put", step, attempt, lease, True)))
+        yield from writer.make(Call(self._on_owners("put", record.key(), try_id)))
 
-    def is_own_record(self, reader: Procedure, step: str, attempt: int, lease: int | None) -> Course[bool]:
-        result = yield from reader.make(Call(self._on_own_records("get", step, attempt, lease), frames.UNRECORDED))
+    def owner_of(self, reader: Procedure, record: RecordName) -> Course[str | None]:
+        """The id of a try, if one of this run's has made or confirmed that record."""
+        result = yield from reader.make(Call(self._on_owners("get", record.key()), frames.UNRECORDED))
         if result.status:
             raise RequestFailedError(outcomes.unknown(result))
-        return result.value is not None
+        owner: str | None = result.value
+        return owner
 
-    def _on_own_records(self, method: str, step: str, attempt: int, lease: int | None, *value: object) -> bytes:
+    def disown_records(self, writer: Procedure) -> Course[None]:
+        """After a resume they are an earlier run's, and no longer those of another try at the same job."""
+        if (result := (yield from writer.make(Call(self._on_owners("delete"))))).status:
+            raise RequestFailedError(outcomes.unknown(result))
+
+    def _on_owners(self, method: str, *arguments: object) -> bytes:
         """They have a map of their own, since the notes are listed before every call."""
-        key = f"{key_of(STEP, step):x}/{attempt}/{lease}"
-        return frames.operation(frames.target("map", f"{self._map_name}/own"), method, (key, *value))
+        return frames.operation(frames.target("map", f"{self._map_name}/own"), method, arguments)
 
     def _put(self, writer: Procedure, key: str, value: object) -> Course[None]:
         self._is_in_use[0] = True

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class UnconfirmedItem {
     private static final Result ANOTHER_ITEM = new Result(
             Status.SUPERSEDED,
-            "another run of this client got something else where this run released or lost an item: stop, or resume");
+            "this run released or lost an item where a run of this client confirmed one or got something else: stop, or resume");
 
     private final LeaseTerms terms;
     private final long lease;
@@ -84,14 +84,12 @@ final class UnconfirmedItem {
     }
 
     /**
-     * The answer to its record, or a refusal if another run got something else there. A caller that has gone on without its item
+     * The answer to its record, or a refusal if something else is recorded there. A caller that has gone on without its item
      * would take that for the next one, and stay behind for good.
      */
     Result judge(Result result) {
-        boolean isAnothers = result.value() instanceof List<?> recorded
-                ? !recorded.get(0).equals(lease)
-                : result.isOk() || result.status() == Status.DELETED;
-        return isAnothers && !isSettledBy(result) ? ANOTHER_ITEM : result;
+        boolean isAnswerToReceive = result.isOk() || result.status() == Status.DELETED;
+        return isAnswerToReceive && !isSettledBy(result) ? ANOTHER_ITEM : result;
     }
 
     /**

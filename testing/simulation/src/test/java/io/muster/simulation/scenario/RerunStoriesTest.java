@@ -49,19 +49,25 @@ class RerunStoriesTest extends TaskStory {
         }
     }
 
-    @Test
-    void aRerunThatReleasesAConfirmedItemGetsItAgain() {
+    /** Its next receive may be the next round's, which must not get this round's item. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRerunThatReleasesAConfirmedItemMustResumeToGetItAgain(boolean hasKey) {
         SharedQueue jobs = clientOf(c).muster().queue(ON_A);
-        valueOf(jobs.putAsync("confirmed"));
-        valueOf(jobs.putAsync("next"));
-        valueOf(clientNamed("ada", c).muster().queue(ON_A).takeAsync());
+        Stream.of("confirmed", "next").forEach(item -> valueOf(jobs.putAsync(item)));
+        valueOf(queueOf(clientNamed("ada", c), hasKey).takeAsync());
+        SimulatedClient rerun = clientNamed("ada", c);
+        assertThat(receiveAndRelease(rerun, hasKey)).isEqualTo("confirmed");
 
-        Muster rerun = clientNamed("ada", c).muster();
-        for (int attempt = 0; attempt < 2; attempt++) {
-            var item = rerun.queue(ON_A).receiveAsync();
-            assertThat(valueOf(item.thenApply(SharedQueue.Item::value))).isEqualTo("confirmed");
-            valueOf(rerun.callAsync("queue", ON_A, "release", item.join().lease()));
-        }
+        assertThat(resultOf(rerun.follow(queueOf(rerun, hasKey).receiveAsync())).status())
+                .isEqualTo(Status.SUPERSEDED);
+        assertThat(save(rerun, 1)).isEqualTo(Status.SUPERSEDED);
+
+        assertThat(valueOf(rerun.muster().resumeAsync())).isEmpty();
+        var item = valueOf(queueOf(rerun, hasKey).receiveAsync());
+        assertThat(item.value()).isEqualTo("confirmed");
+        valueOf(rerun.muster().queue(ON_A).confirmAsync(item.lease()));
+        assertThat(valueOf(rerun.muster().queue(ON_A).takeAsync())).isEqualTo("next");
     }
 
     @ParameterizedTest
