@@ -160,9 +160,10 @@ def test_an_item_that_a_copy_confirmed_late_is_not_counted_in_two_rounds(run, cl
     assert client.counter("sum").get() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="packing makes the item too large for its record")
-@pytest.mark.parametrize("way", ["numbered", "keyed"])
-def test_a_rerun_does_not_count_a_later_item_where_a_very_large_one_was_released(run, client, monkeypatch, way):
+@pytest.mark.parametrize(("way", "arrays"), [("numbered", 32_720), ("keyed", 32_720), ("numbered", 32_696)])
+def test_a_rerun_does_not_count_a_later_item_where_a_very_large_one_was_released(run, client, monkeypatch, way, arrays):
+    """Once packed, the larger item is too long for a call, and the smaller only for a node to store."""
+
     def one_round(me, number):
         jobs = (me if way == "numbered" else me.step("job")).queue("jobs")
         item = jobs.receive(ttl=600)
@@ -174,7 +175,7 @@ def test_a_rerun_does_not_count_a_later_item_where_a_very_large_one_was_released
 
     with monkeypatch.context() as as_in_release_0_4_0:
         as_in_release_0_4_0.setattr("muster._wire.vectors.LEAST_PACKED_LENGTH", 1 << 30)
-        client.queue("jobs").put([array("d", [0.1] * 256)] * 32_720)
+        client.queue("jobs").put([array("d", [0.1] * 256)] * arrays)
     client.queue("jobs").put(1)
     with worker(run) as first:
         one_round(first, 0)
@@ -183,3 +184,14 @@ def test_a_rerun_does_not_count_a_later_item_where_a_very_large_one_was_released
     with worker(run) as rerun, may_be_refused():
         one_round(rerun, 0)
     assert client.counter("sum").get() == 1
+
+
+@pytest.mark.parametrize("way", ["numbered", "keyed"])
+def test_an_item_that_fits_in_no_record_is_not_received_but_can_be_taken(run, client, monkeypatch, way):
+    monkeypatch.setattr("muster._engine.items._MAX_RECORD_BYTES", 100)
+    client.queue("jobs").put(bytes(100))
+    with worker(run) as me:
+        jobs = (me if way == "numbered" else me.step("job")).queue("jobs")
+        with fails_with(OutcomeUnknownError, Status.NO_ROOM):
+            jobs.receive()
+        assert jobs.take() == bytes(100)

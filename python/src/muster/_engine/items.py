@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-from .._errors import OutcomeUnknownError, Status
+from .._errors import DidNotHappenError, OutcomeUnknownError, Status
 from .._typing import Any, Callable, NamedTuple
 from .._wire import values
 from .._wire.frames import Result
+from .._wire.primitives import MAX_PAYLOAD_BYTES
 from .keys import Keys
 from .procedures import Course, Procedure, RequestFailedError
 from .request import Options, Request
@@ -14,7 +15,22 @@ _ANOTHER_ITEM = (
     "this run released or lost an item where a run of this client confirmed one or got something else: stop, or resume"
 )
 
+#: The most that a node stores as a value, and room for the list around it.
+_MAX_RECORD_BYTES = MAX_PAYLOAD_BYTES - (32 << 10) + 16
+
 ItemFields = tuple[int, int, bytes, str]
+
+
+def encode_record(record: list[Any]) -> bytes | None:
+    """An item that was put with whole arrays may fit only so. None if it fits in neither form."""
+    for arrays in values.PACK, values.WHOLE:
+        try:
+            if len(encoded := values.encode([record], arrays=arrays)) <= _MAX_RECORD_BYTES:
+                return encoded
+        except DidNotHappenError as error:
+            if error.status is not Status.TOO_LARGE:
+                raise
+    return None
 
 
 class Unconfirmed:
@@ -84,7 +100,8 @@ class Unconfirmed:
 
     def _is_like(self, twins_record: list[Any]) -> bool:
         # The operation ends with its one argument, which is then compared under the same lease.
-        return self.operation_if(self.is_known_lost()).endswith(values.encode([[self.lease, *twins_record[1:]]]))
+        twins = encode_record([self.lease, *twins_record[1:]])
+        return twins is not None and self.operation_if(self.is_known_lost()).endswith(twins)
 
 
 class AttemptsSoFar(NamedTuple):

@@ -9,7 +9,7 @@ from .._wire.frames import Result
 from .attempts import own_up
 from .calls import CUT_OFF, Call
 from .debts import Debtor
-from .items import Received, Unconfirmed
+from .items import Received, Unconfirmed, encode_record
 from .keys import Keys
 from .leases import HeldLeases, LeaseName, Leasing
 from .numbered import Numbered
@@ -29,6 +29,7 @@ _WITHOUT_ITEM: dict[Status, tuple[object, ...]] = {
     Status.WRONG_TYPE: (0,),
 }
 _NOT_CONFIRMED_BEFORE = Result(Status.LEASE_LOST, "an earlier run of this client released or lost the item")
+_TOO_LARGE_TO_RECORD = "the item is too large for a named client to record its release: use take"
 _TWINS_ITEM = Result(
     Status.LEASE_LOST,
     "another run of this client has received something else here, so the item goes back to its queue",
@@ -182,12 +183,13 @@ class _NamedTake(Recorded, Leasing):
 
     def _hand_out(self, grant: list[Any], record: list[Any] | None) -> list[Any]:
         """Even a recorded item is settled only by its confirm, so a checkpoint before that is alike in all runs."""
+        if_unconfirmed = self._if_unconfirmed(grant)
         self.request.good_until = NEVER  # It has left the line for good. Its confirm is its check.
         name = self._given = LeaseName(self._target, grant[0])
         if isinstance(self, Numbered):
             self.program.numbered_item = name
             self._forget_later_keys()
-        received = self.program.items[name] = Received(self.request.options, record, self._if_unconfirmed(grant))
+        received = self.program.items[name] = Received(self.request.options, record, if_unconfirmed)
         for earlier, item in list(self.program.unanswered_confirms.items()):
             if item.identity() == received.identity():  # This one's confirm takes its place.
                 del self.program.unanswered_confirms[earlier]
@@ -207,14 +209,12 @@ class _NamedTake(Recorded, Leasing):
         """Encodes the item before its caller can change it."""
         if self.request.options.sequence:
             return None
-        try:
-            operation = self._operation([*grant, False])
-        except DidNotHappenError as error:
-            if error.status is not Status.TOO_LARGE:
-                raise
-            return None
+        if (record := encode_record([*grant, False])) is None:
+            raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, _TOO_LARGE_TO_RECORD))
         number = self.attempt or 0 if isinstance(self, Step) else self.program.next
-        return Unconfirmed(number, self.keys and self.keys.copy(), grant[0], operation, self.program.try_id)
+        return Unconfirmed(
+            number, self.keys and self.keys.copy(), grant[0], self._operation() + record, self.program.try_id
+        )
 
     def _confirm(self, *arguments: object) -> Course[Result]:
         """The number 0 only asks for the record."""

@@ -1,6 +1,5 @@
 package io.muster.client.engine;
 
-import io.muster.client.DidNotHappenException;
 import io.muster.client.MusterException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
@@ -167,19 +166,15 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
 
     private void handOver(List<?> result, @Nullable List<?> recorded, long now) {
         long number = (Long) result.get(0);
-        received.add(
-                number,
-                new ReceivedItems.Item(terms, request.options, place, recorded, recordOf(number, result.get(1))));
+        UnconfirmedItem record = UnconfirmedItem.of(terms, number, result.get(1));
+        if (record == null) {
+            end(new Result(Status.NO_ROOM, "the item is too large for a named client to record its release: use take"));
+            abandon(now);
+            return;
+        }
+        received.add(number, new ReceivedItems.Item(terms, request.options, place, recorded, record));
         succeed(result);
         place.leave(Place.Use.HELD, now);
-    }
-
-    private @Nullable UnconfirmedItem recordOf(long number, Object item) {
-        try {
-            return new UnconfirmedItem(terms, number, item);
-        } catch (DidNotHappenException tooLarge) {
-            return null;
-        }
     }
 
     /** Returns the item, if the confirm that was under way may have removed it. */

@@ -31,24 +31,18 @@ final class ReceivedItems {
         private final CallOptions identity;
         /** The earlier run's record that it is from, if any. It then has no lease. */
         private final @Nullable List<?> recorded;
-        /** Null if the item is too large for that. */
-        private final @Nullable UnconfirmedItem record;
 
+        private final UnconfirmedItem record;
         private final Runnable oweRecord;
         /** False once its confirm has begun. It is still known after that, until the confirm has an outcome. */
         private boolean isHeld = true;
 
-        Item(
-                LeaseTerms terms,
-                CallOptions identity,
-                Place place,
-                @Nullable List<?> recorded,
-                @Nullable UnconfirmedItem record) {
+        Item(LeaseTerms terms, CallOptions identity, Place place, @Nullable List<?> recorded, UnconfirmedItem record) {
             this.terms = terms;
             this.identity = identity;
             this.recorded = recorded;
             this.record = record;
-            oweRecord = record == null ? () -> {} : place.ifUnconfirmed(record);
+            oweRecord = place.ifUnconfirmed(record);
         }
     }
 
@@ -191,9 +185,7 @@ final class ReceivedItems {
         }
 
         private void lose(Result why, long now) {
-            if (item.record != null) {
-                item.record.markLost();
-            }
+            item.record.markLost();
             item.oweRecord.run();
             super.answered(why, now);
         }

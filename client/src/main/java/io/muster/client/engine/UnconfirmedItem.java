@@ -1,6 +1,9 @@
 package io.muster.client.engine;
 
+import io.muster.client.DidNotHappenException;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
+import io.muster.protocol.ValueWriter.ArrayForm;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -15,6 +18,9 @@ final class UnconfirmedItem {
             Status.SUPERSEDED,
             "this run released or lost an item where a run of this client confirmed one or got something else: stop, or resume");
 
+    /** The most that a node stores as a value, and room for the list around it. */
+    private static final int MAX_RECORD_BYTES = Limits.MAX_PAYLOAD_BYTES - (32 << 10) + 16;
+
     private final LeaseTerms terms;
     private final long lease;
     private CallBody record;
@@ -24,11 +30,32 @@ final class UnconfirmedItem {
     /** That of its receive, if that was numbered. */
     long context;
 
-    /** Encodes the item before its caller can change it, and throws if it is too large. */
-    UnconfirmedItem(LeaseTerms terms, long lease, Object item) {
+    private UnconfirmedItem(LeaseTerms terms, long lease, CallBody record) {
         this.terms = terms;
         this.lease = lease;
-        record = terms.namedConfirm(List.of(lease, item, false));
+        this.record = record;
+    }
+
+    /** Encodes the item before its caller can change it. Null if it is too large. */
+    static @Nullable UnconfirmedItem of(LeaseTerms terms, long lease, Object item) {
+        CallBody record = encode(terms, List.of(lease, item, false));
+        return record == null ? null : new UnconfirmedItem(terms, lease, record);
+    }
+
+    /** An item that was put with whole arrays may fit only so. Null if it fits in neither form. */
+    private static @Nullable CallBody encode(LeaseTerms terms, List<?> record) {
+        long mostBytes = terms.namedConfirm().size() + MAX_RECORD_BYTES;
+        for (ArrayForm form : List.of(ArrayForm.PACKED, ArrayForm.WHOLE)) {
+            try {
+                CallBody encoded = terms.namedConfirmIn(form, record);
+                if (encoded.size() <= mostBytes) {
+                    return encoded;
+                }
+            } catch (DidNotHappenException tooLarge) {
+                // The next form may be shorter.
+            }
+        }
+        return null;
     }
 
     /** Tells such a record, which is a list of the lease, the item and whether it was lost, from that of a confirm. */
@@ -46,7 +73,7 @@ final class UnconfirmedItem {
 
     /** Its caller has been told {@code LEASE_LOST}, and so will a rerun's be. */
     void markLost() {
-        record = terms.namedConfirm(List.of(lease, ownRecord().get(1), true));
+        record = Objects.requireNonNull(encode(terms, List.of(lease, ownRecord().get(1), true)));
     }
 
     private List<?> ownRecord() {
@@ -102,10 +129,10 @@ final class UnconfirmedItem {
         }
         return result.value() instanceof List<?> recorded
                 && isRecord(recorded)
-                && (recorded.get(0).equals(lease) || withoutLease(recorded).equals(withoutLease(ownRecord())));
+                && (recorded.get(0).equals(lease) || isLike(recorded));
     }
 
-    private CallBody withoutLease(List<?> recorded) {
-        return terms.namedConfirm(List.of(0L, recorded.get(1), recorded.get(2)));
+    private boolean isLike(List<?> twinsRecord) {
+        return record.equals(encode(terms, List.of(lease, twinsRecord.get(1), twinsRecord.get(2))));
     }
 }
