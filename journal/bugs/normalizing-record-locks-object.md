@@ -28,6 +28,6 @@ Those that 0.5.0 stored come back as `Long`s and `ArrayDeque`s, and so do not gr
 
 **Still refused.** A call that changes what sorts the items in a collection, so that they would move, fails in stored objects too, as when priorities age with a clock field.
 So does one that empties a cache in a field which sorting fills again. The changelog gives the step. A `transient` field still fails all calls until a deploy.
-A call also fails if it puts `unmodifiableCollection` of a set with a comparator into a second field, which 0.5.0 stored as a list. `List.copyOf` gives what 0.5.0 kept. No fix was tried, and `aViewOfASetWithAComparatorIsKept` is expected to fail.
+A view of a set with a comparator was refused too, until [its own fix](view-of-sorted-field-is-refused.md).
 
 **Test.** `LikePlainObjectTest`: the last eight rows of `whatTheManualAllowsIsKept`, and `whatAReleaseStoredIsNotLockedButTakesNoNewHarm`.

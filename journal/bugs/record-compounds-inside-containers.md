@@ -15,6 +15,7 @@ which may move by 1e-11 (1e-4 for floats) of the largest in their container, or 
 
 - Comparing two remakings of the live record, the plan at first, was dropped on reading: a constructor that scales an array in place changes both alike.
 - One step with a fixed tolerance refused two sound kinds on a real node: a division by `length + 1e-6`, which settles a step later, and 60,000 floats divided by their sum. Hence the three tries, and the tolerance that grows with the container.
+- The new test failed in some JVMs only, and so showed an older false refusal. A record that divides a map's values by their sum was remade from its `HashMap`, but restored from a `TreeMap`, whose order can give another sum. `Remaking` now gives it a `TreeMap` too.
 
 **What follows from it.** `Math.floor(x * 100) / 100` takes 0.58 to 0.57 and then to 0.56, so a call that stores such a value is now refused, while one that loses a cent only once passes.
 A constructor that changes a fraction by less than the tolerance cannot be told from rounding. A field in which 0.5.0 stored a scaling record is not locked, and so goes on changing until a deploy.

@@ -1,5 +1,6 @@
 package io.muster.types;
 
+import io.muster.client.types.Order;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,9 @@ final class Remaking {
                 accessor.setAccessible(true);
                 types[i] = components[i].getType();
                 values[i] = accessor.invoke(record);
+                if (types[i] == Map.class && values[i] instanceof Map<?, ?> map && Order.of(map) == null) {
+                    values[i] = new TreeMap<>(map); // As it is restored. A sum of its fractions depends on their order.
+                }
             }
             Constructor<?> constructor = record.getClass().getDeclaredConstructor(types);
             constructor.setAccessible(true);

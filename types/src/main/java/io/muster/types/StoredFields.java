@@ -54,6 +54,9 @@ final class StoredFields implements Conversion.Past {
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
 
+    /** After a field's name, it names the field whose initial comparator it has, as a view or a copy of that field does. */
+    private static final String SORTED_LIKE = " sorted like";
+
     /** After a field's name, it holds the {@link Boxes} of the value before it. */
     private static final String BOXES = " boxes";
 
@@ -223,16 +226,22 @@ final class StoredFields implements Conversion.Past {
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
                 throws ReflectiveOperationException {
             this.object = object;
+            for (StoredField stored : fields.values()) {
+                constructed.put(stored.field, stored.field.get(object));
+                Order order = Order.of(stored.field.get(object));
+                if (order != null) {
+                    initialOrders.put(stored.field, order);
+                }
+            }
             Map<Field, List<?>> unsorted = new HashMap<>();
             for (StoredField stored : fields.values()) {
                 Field field = stored.field;
-                constructed.put(field, field.get(object));
-                Order order = Order.of(field.get(object));
-                if (order != null) {
-                    initialOrders.put(field, order);
+                Order order = borrowedOrder(field, values);
+                if (order == null && hasInitialOrder(field, values)) {
+                    order = initialOrders.get(field);
                 }
                 Object value = values.get(field.getName());
-                List<?> items = order != null && order.kind() == Order.Kind.SET && hasInitialOrder(field, values)
+                List<?> items = order != null && order.kind() == Order.Kind.SET
                         ? fitting(field, () -> stored.conversion.unsortedItemsOf(value))
                         : null;
                 if (items != null) {
@@ -243,23 +252,22 @@ final class StoredFields implements Conversion.Past {
                 }
             }
             for (Field field : initial.inOrderOfNeed()) {
-                if (!hasInitialOrder(field, values)) {
+                if (!hasInitialOrder(field, values) || borrowedOrder(field, values) != null) {
                     continue;
                 }
                 Order order = initialOrders.get(field);
-                List<?> items = unsorted.get(field);
-                if (order != null && items != null && !fill(field, order, items)) {
-                    set(
-                            Objects.requireNonNull(fields.get(field.getName())),
-                            values.get(field.getName()),
-                            constructed.get(field));
-                    items = null;
-                }
-                if (order != null && items == null) {
-                    sort(field, order);
+                if (order != null) {
+                    putInOrder(field, order, unsorted.get(field), values);
                 }
                 if (initial.isReferredTo(field) && !tied.containsKey(field)) {
                     field.set(object, InitialValues.refill(constructed.get(field), field.get(object)));
+                }
+            }
+            for (StoredField stored : fields.values()) {
+                Order order = borrowedOrder(stored.field, values);
+                if (order != null) {
+                    putInOrder(stored.field, order, unsorted.get(stored.field), values);
+                    tied.remove(stored.field); // Unlike an initial order, it is not tried again at the next call.
                 }
             }
             // A comparator may count in a field, and the sorting above was no call's.
@@ -273,6 +281,29 @@ final class StoredFields implements Conversion.Past {
 
         private static boolean hasInitialOrder(Field field, Map<String, @Nullable Object> values) {
             return values.containsKey(field.getName()) && !values.containsKey(field.getName() + REORDERED);
+        }
+
+        /** A later version may have no such order, or declare a type that cannot have it. */
+        private @Nullable Order borrowedOrder(Field field, Map<String, @Nullable Object> values) {
+            StoredField lender =
+                    values.get(field.getName() + SORTED_LIKE) instanceof String name ? fields.get(name) : null;
+            Order order = lender == null ? null : initialOrders.get(lender.field);
+            Object value = values.get(field.getName());
+            return order != null && value != null && order.fits(field.getType()) ? order : null;
+        }
+
+        private void putInOrder(Field field, Order order, @Nullable List<?> items, Map<String, @Nullable Object> values)
+                throws IllegalAccessException {
+            if (items != null) {
+                if (fill(field, order, items)) {
+                    return;
+                }
+                set(
+                        Objects.requireNonNull(fields.get(field.getName())),
+                        values.get(field.getName()),
+                        constructed.get(field));
+            }
+            sort(field, order);
         }
 
         /** Items that were stored without this order may tie in it. The field then stays as it was stored, and loses none. */
@@ -340,6 +371,10 @@ final class StoredFields implements Conversion.Past {
                 }
                 if (isReordered(stored.field)) {
                     Values.write(out.bool(true).text(name + REORDERED), true);
+                }
+                Field lender = lenderTo(stored.field);
+                if (lender != null) {
+                    Values.write(out.bool(true).text(name + SORTED_LIKE), lender.getName());
                 }
             }
             out.bool(false);
@@ -439,10 +474,26 @@ final class StoredFields implements Conversion.Past {
         private @Nullable Object toStore(Field field) throws IllegalAccessException {
             Object value = field.get(object);
             Order initial = initialOrders.get(field);
-            if (value == null || initial == null || !initial.equals(Order.of(value))) {
+            if (value == null || ((initial == null || !initial.equals(Order.of(value))) && lenderTo(field) == null)) {
                 return value;
             }
             return value instanceof Map<?, ?> map ? new LinkedHashMap<>(map) : new ArrayList<>((Collection<?>) value);
+        }
+
+        /** The other field whose initial value has this one's comparator, if only code can give that. */
+        private @Nullable Field lenderTo(Field field) throws IllegalAccessException {
+            Order order = Order.of(field.get(object));
+            if (order == null
+                    || order.hasName()
+                    || !order.fits(field.getType())
+                    || order.equals(initialOrders.get(field))) {
+                return null;
+            }
+            return fields.values().stream()
+                    .map(StoredField::field)
+                    .filter(other -> order.equals(initialOrders.get(other)))
+                    .findFirst()
+                    .orElse(null);
         }
 
         private boolean isReordered(Field field) throws IllegalAccessException {

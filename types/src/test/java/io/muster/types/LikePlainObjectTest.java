@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployed object answers as the same class does as a plain object, or else refuses the call and changes nothing. */
 class LikePlainObjectTest {
@@ -135,12 +134,36 @@ class LikePlainObjectTest {
         }
     }
 
-    @Test
-    @ExpectedToFail("the view has the comparator of its set, which cannot be stored")
-    void aViewOfASetWithAComparatorIsKept() throws Exception {
-        String fields = "Set<Long> all = new TreeSet<>(Comparator.comparing(x -> -x)); Collection<Long> f;";
-        assertThat(refusalsOf(fields, "all.add(n); f = Collections.unmodifiableCollection(all); return \"\" + f;"))
-                .isEmpty();
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Set<Long> all = new TreeSet<>(Comparator.comparing(x -> -x)); Collection<Long> f; | all.add(n); f = Collections.unmodifiableCollection(all); return "" + f;
+    Set<String> all = new TreeSet<>(String.CASE_INSENSITIVE_ORDER); Collection<String> a = List.of(); | if (n == 1) { all.add("x"); a = Collections.unmodifiableCollection(all); } return a + " " + a.contains("X");
+    record J(long due) { public boolean equals(Object o) { return o instanceof J; } public int hashCode() { return 0; } } Set<J> all = new TreeSet<>(Comparator.comparingLong(J::due)), f = new TreeSet<>(Collections.reverseOrder()); | String was = "" + f; all.add(new J(-n)); f = Collections.unmodifiableSet(all); return n == 0 ? "" : was.length() + " " + f;
+    Collection<Long> a; Map<Long, Long> m = new TreeMap<>(); Set<Long> all = new TreeSet<>(Comparator.comparing(m::get)); | String was = "" + a; m.put(n, -n); all.add(n); a = Collections.unmodifiableCollection(all); return was + a.contains(0L);
+    Queue<Long> all = new PriorityQueue<>(Comparator.comparing(x -> -x)); Collection<Long> f; | String was = "" + f; all.add(n); f = Collections.unmodifiableCollection(all); return was;
+    Map<Long, Long> all = new TreeMap<>(Comparator.comparing(x -> -x)), f; | String was = "" + f; all.put(n, n); f = Collections.unmodifiableMap(all); return was;
+    """)
+    void aViewOfAFieldWithAComparatorKeepsIt(String fields, String body) throws Exception {
+        assertThat(refusalsOf(fields, body)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Collection<Long> f;
+    Set<Long> all = new HashSet<>(); Collection<Long> f;
+    Set<Long> all = new TreeSet<>(Comparator.comparing(x -> x)); List<Long> f;
+    Set<Long> all = new HashSet<>(), f = new TreeSet<>(Comparator.comparing(x -> -x));
+    """)
+    void aViewKeepsItsItemsWhenANewVersionTakesItsComparatorAway(String reader) throws IOException {
+        String writer = """
+            Set<Long> all = new TreeSet<>(Comparator.comparing(x -> -x)); Collection<Long> f;
+            public long poke(long n) { all.addAll(List.of(1L, 2L)); f = Collections.unmodifiableCollection(all); return 0; }
+            """;
+        byte[] state =
+                poke(new TypeJar(Jars.probe(scratch, writer)), Program.BLANK, 0).state();
+        TypeJar jar = new TypeJar(Jars.probe(
+                scratch, reader + "public long poke(long n) { return 10 * f.size() + f.iterator().next(); }"));
+        assertThat(poke(jar, state, 0).result()).isEqualTo(Values.result(22L));
     }
 
     @ParameterizedTest
@@ -179,7 +202,7 @@ class LikePlainObjectTest {
     float[] a | float s = 0; for (float x : a) s += x; for (int i = 0; i < a.length; i++) a[i] /= s; | new float[] {r.nextFloat(), r.nextFloat(), r.nextFloat(), 0}
     double a, double b, double nan, double zero, double most | double s = a + b; a /= s; b /= s; zero = -zero; | r.nextDouble(), 0.3, Double.NaN, -0.0, 1 / 0.0
     double a, double b, double cents | double s = a + b; a /= s; b /= s; cents = Math.round(cents * 100) / 100.0; | r.nextDouble(), 0.3, r.nextDouble()
-    Map<String, Double> a | double s = a.values().stream().mapToDouble(x -> x).sum(); a = new HashMap<>(a); a.replaceAll((k, x) -> x / s); | Map.of("a", r.nextDouble(), "q", 0.3, "z", 0.7)
+    Map<String, Double> a | double s = a.values().stream().mapToDouble(x -> x).sum(); a = new HashMap<>(a); a.replaceAll((k, x) -> x / s); | Map.of("c", r.nextDouble(), "p", 0.3, "r", 0.7)
     double a, double b, Set<long[]> c, Set<String> d | double s = a + b; a /= s; b /= s; c = new HashSet<>(c); d = Set.copyOf(d); | r.nextDouble(), 0.3, Set.of(new long[1], new long[2], new long[3]), Set.of("a", "b", "c")
     """)
     void aRecordThatOnlyRoundingChangesIsKept(String components, String constructor, String arguments)

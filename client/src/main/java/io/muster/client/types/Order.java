@@ -91,9 +91,19 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
         return items;
     }
 
-    /** Throws {@link IllegalArgumentException} for an order that only its code can give. */
+    /** Whether a field that is so declared holds this kind of container. */
+    public boolean fits(Class<?> declared) {
+        return declared != Object.class && declared.isInstance(fill(kind == Kind.MAP ? Map.of() : List.of()));
+    }
+
+    /** If not, only its code can give it. */
+    public boolean hasName() {
+        return comparator == null || comparator.equals(Collections.reverseOrder());
+    }
+
+    /** Throws {@link IllegalArgumentException} unless it {@link #hasName}. */
     String name() {
-        if (comparator != null && !comparator.equals(Collections.reverseOrder())) {
+        if (!hasName()) {
             throw new IllegalArgumentException(
                     "a comparator cannot be stored: sort in natural or reverse order, or give"
                             + " the comparator to a field's initial value");
