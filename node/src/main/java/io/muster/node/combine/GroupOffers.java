@@ -2,6 +2,7 @@ package io.muster.node.combine;
 
 import io.muster.node.env.NodeSettings;
 import io.muster.node.pile.Gatherings;
+import io.muster.node.pile.PileMemory;
 import io.muster.node.status.PathCounters;
 import io.muster.node.wire.PileNotice;
 import io.muster.node.wire.PileNotice.Form;
@@ -72,6 +73,8 @@ final class GroupOffers {
             probe(id, notice, passOn);
         } else {
             pile = new OfferedPile(id, notice);
+            // Its home may have a larger heap, or have added up sparse operands. A floating total has a second layer.
+            pile.goesApart |= notice.bytes() > 2 * PileMemory.mostOperandBytes(settings.pileBytes());
             known.put(id, pile);
             if (rounds.holds(pile)) {
                 return;

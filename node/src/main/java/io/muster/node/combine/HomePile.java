@@ -64,6 +64,7 @@ public final class HomePile {
     private volatile @Nullable Payload envelope;
 
     private volatile long bytes;
+    private volatile boolean isAlone;
     private volatile boolean settled;
     private volatile boolean resent;
     private volatile @Nullable HomePile addedTo;
@@ -117,6 +118,16 @@ public final class HomePile {
         return envelope != null;
     }
 
+    /** Whether its one call is too long to be added to others. */
+    boolean isAlone() {
+        return isAlone;
+    }
+
+    /** Unlike {@link #isSettled}, it does not wait for a pile that it has been added to. */
+    boolean hasEnded() {
+        return settled;
+    }
+
     boolean isAddedToAnother() {
         return addedTo != null;
     }
@@ -162,6 +173,19 @@ public final class HomePile {
             reweigh();
         }
         return true;
+    }
+
+    /** Takes its only member, whose arguments are copied once, straight into its envelope. */
+    synchronized void closeWithOnly(Partial partial, EnvelopeWriter.Call member) {
+        isAlone = true;
+        sum.borrow(partial);
+        members.add(member);
+        if (partial instanceof RoundPart part) {
+            synchronized (parties) {
+                parties.set(part.party(0));
+            }
+        }
+        close();
     }
 
     private boolean wouldOutgrow(Partial more) {

@@ -82,11 +82,19 @@ public final class HomePiles {
      */
     public HomePile add(
             CallView call, Partial partial, EnvelopeWriter.Call member, @Nullable Cohort cohort, boolean holdsCredit) {
-        boolean isHeld = cohort != null && !call.isRetry() && cohort.holdsTotals();
+        boolean isAlone = call.argumentsLength() > PileMemory.mostOperandBytes(memory.limitBytes());
+        boolean isHeld = cohort != null && !isAlone && !call.isRetry() && cohort.holdsTotals();
         Kin kin = new Kin(new Target(call, partial), isHeld ? cohort : null, call.isRetry());
         // A worker that was in the last round is no rerun, and a small sum costs little to send again.
         boolean isDoubtful =
                 call.isRetry() || (cohort == null && partial instanceof RoundPart && partial.bytes() >= bulkBytes);
+        if (isAlone) {
+            HomePile own =
+                    new HomePile(kin, origin, lastId.incrementAndGet(), call, partial, memory, nanoClock.getAsLong());
+            own.closeWithOnly(partial, member);
+            news.add(new News(own, null, isDoubtful));
+            return own;
+        }
         while (true) {
             HomePile found = isDoubtful ? null : latest.get(kin);
             if (found != null && !found.isClosed() && found.add(call, partial, member, !holdsCredit)) {

@@ -107,6 +107,7 @@ public final class PileSender {
 
         Trip(HomePile pile) {
             this.pile = pile;
+            goesApart = pile.isAlone();
         }
 
         PileNotice notice(Form form, Payload envelope, PileNotice.@Nullable Parties parties) {
@@ -292,7 +293,7 @@ public final class PileSender {
     private void takeNews() {
         for (News next; (next = piles.news.poll()) != null; ) {
             Trip trip = trips.get(next.pile().id);
-            if (trip == null && !next.pile().isClosed()) {
+            if (trip == null && !next.pile().hasEnded()) {
                 begin(next);
             } else if (trip != null && trip.pile.hasOrphan && holds.remove(trip.pile)) {
                 heldTrips.onHoldEnded(trip.pile, false);

@@ -42,6 +42,11 @@ public final class Pile {
                 && add(more, !isLasting);
     }
 
+    /** Makes this its total without a copy. It must be empty, and be freed before those bytes change. */
+    public synchronized void borrow(Partial only) {
+        add(only, false);
+    }
+
     /** About the most that {@link #bytes} would gain. */
     public synchronized long growthOnAdding(Partial more) {
         return total == null ? more.bytes() : Math.max(0, more.bytes() + total.growthOnAbsorbing(more));

@@ -8,6 +8,11 @@ public final class PileMemory {
     /** Spare pages serve the next round, unless none has begun by then. */
     private static final long SPARE_MILLIS = 2000;
 
+    /** Any heap has the room to add up operands of this length. */
+    private static final long ALWAYS_ADDED_BYTES = 4 << 20;
+
+    private static final int LONGEST_OPERANDS_IN_LIMIT = 8;
+
     final Pages pages;
 
     private final long limitBytes;
@@ -18,6 +23,14 @@ public final class PileMemory {
     public PileMemory(long limitBytes) {
         this.limitBytes = limitBytes;
         pages = new Pages(limitBytes / 2);
+    }
+
+    /**
+     * Longer operands are not added up on their way. One pile or gathering may pass any bound, and it takes over five times
+     * their length: two parts, a floating sum's two layers, and the encoded total.
+     */
+    public static long mostOperandBytes(long limitBytes) {
+        return Math.max(ALWAYS_ADDED_BYTES, limitBytes / LONGEST_OPERANDS_IN_LIMIT);
     }
 
     public long limitBytes() {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What a home tells a primary of one of its piles. A section of {@link Envelopes.Kind#COMBINED} is a list of
  * {@link Pledge}s, which take effect last, and a run of these.
  *
- * @param goesApart whether it has spoiled a sum, and must not be added to others again
+ * @param goesApart whether it must not be added to others, since it is too long or has spoiled a sum
  * @param hasOneLayout whether a sum of such piles is about as long as one of them; with different keys it is as long as all
  * @param bytes about how long its combined call is
  * @param envelope empty in an offer
