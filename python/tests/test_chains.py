@@ -1,6 +1,10 @@
 import asyncio
+import itertools
+import os
 import pickle
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from conftest import eventually, fails_with
@@ -207,3 +211,33 @@ def test_a_party_whose_chain_reached_its_wait_limit_goes_on_from_that_wait(run, 
     with muster.Client(namespace=run, name="bob") as bob, fails_with(ChainBrokenError, Status.WAIT_LIMIT):
         whole(bob)  # Even with no limit, it breaks as the other runs did.
     assert client.counter("sum").get() == 6
+
+
+def test_a_broken_chain_counts_once_wherever_a_signal_follows_its_refusal(ada, client):
+    package = os.path.dirname(muster.__file__)
+
+    def play_broken():
+        with suppress(ChainBrokenError), ada.chain() as chain:
+            chain.counter("count").add()
+            chain.latch("never set").count_down()
+
+    def interrupt_after(calls):
+        def profile(frame, event, _):
+            is_ours = event == "call" and frame.f_code.co_filename.startswith(package)
+            if is_ours and isinstance(sys.exc_info()[1], ChainBrokenError) and next(countdown, None) is None:
+                raise KeyboardInterrupt
+
+        countdown = iter(range(calls))
+        sys.setprofile(profile)
+
+    for interrupts in itertools.count():
+        try:
+            interrupt_after(interrupts)
+            play_broken()
+            break
+        except KeyboardInterrupt:
+            play_broken()
+        finally:
+            sys.setprofile(None)
+    assert interrupts > 0
+    assert client.counter("count").get() == interrupts + 1

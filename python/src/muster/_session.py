@@ -56,11 +56,7 @@ class Session:
             is_kept_at_once = driver.blocks or driver.engine.tracker.program is not None
             request.keep_lease = keeper.keep if is_kept_at_once else None
             request.then(partial(keeper.keeping, request.operation, is_kept_at_once))
-        try:
-            return driver.run(request)
-        except BaseException:
-            driver.keep_in_touch()
-            raise
+        return driver.run(request)
 
     def spare_driver(self) -> AbstractContextManager[Driver]:
         """A blocking driver with a connection of its own, which needs no event loop and outlives the client."""

@@ -103,12 +103,20 @@ class BlockingDriver(Driver):
         waiter = _Waiter(self._see_through)
         waiter.request = request
         try:
-            waiter.make()
+            try:
+                waiter.make()
+            except BaseException as error:
+                if error is request.error:  # A signal that replaces the refusal here must give the request up too.
+                    self.keep_in_touch()
+                raise
             return waiter.outcome
         except BaseException as error:
             if error is not request.error:
                 self._callers[request] = waiter
-                self._turn(self._give_up_for_the_departed)
+                try:
+                    self._turn(self._give_up_for_the_departed)
+                finally:
+                    self.keep_in_touch()
                 forbid_as_outcome(error)
             raise
 
