@@ -6,6 +6,7 @@
 
 **Cause.** The losing try must not go on. A pickled client begins afresh with each job, but a fork cannot tell where a job ends.
 
-**Open, and not attempted.** To refuse only once would let a try that catches the error go on with the wrong item. To refuse only calls under that key would let it make its other steps. The old bug was worse, so its fix stays.
+**Open.** A losing try that catches the error and makes a step under another key makes the very calls of a next job. The first must be refused, since that step may hold the wrong item and would be recorded for both tries.
+So no rule in the fork can serve both, and a fix needs a way for the program to say where a job begins, which passing the client as an argument is. To refuse only once would let a try that catches the error go on with the wrong item. To refuse only calls under that key would let it make its other steps. The old bug was worse, so its fix stays.
 
 **Test.** `test_a_fork_whose_try_has_lost_can_do_other_jobs` is expected to fail.

@@ -42,6 +42,24 @@ def test_a_third_try_gets_the_items_of_the_one_that_was_recorded(run, client):
         assert in_a_new_process(peek_and_receive, job) == recorded
 
 
+def test_a_retry_repeats_a_recorded_release_although_the_last_try_died_of_a_later_item(run, client):
+    def release_one(me):
+        item = me.step("job").queue("jobs").receive()
+        me.queue("jobs").release(item.lease)
+        return item.value
+
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me:
+        job = pickle.dumps(me)
+        first_try = pickle.loads(job)
+        assert release_one(first_try) == "x"
+        client.queue("jobs").take()
+        assert release_one(first_try) == "y"
+
+        assert release_one(pickle.loads(job)) == "x"
+
+
 def lose_a_try_and_do_another_job(me, holds, was_tried_again, outcomes):
     held = me.step("job 1").queue("jobs").receive()
     holds.set()

@@ -96,10 +96,14 @@ class ReleaseNotes:
         self, reader: Procedure, names: list[str], spent_attempts: Counter[int], job: str = ""
     ) -> Course[list[tuple[str, Unconfirmed]]]:
         """Each step's earlier attempts come first. A job that is run again must repeat those that a try signed."""
-        found, listed = [], set(names)
+        found, listed, to_repeat = [], set(names), set()
         for attempt, name in sorted((int(name.split("/")[1]), name) for name in names if not name.startswith(_RESUMED)):
             key = name.split("/")[0]
-            if attempt < spent_attempts[int(key, 16)] or (job and f"{key}/{attempt}/{job}" in listed):
+            if attempt < spent_attempts[int(key, 16)]:
+                continue
+            if job and f"{key}/{attempt}/{job}" in listed:
+                to_repeat.add(key)
+            if key in to_repeat:  # To spend a later attempt would pass that one.
                 continue
             if (note := (yield from self._call(reader, "get", name))) is not None:
                 step, item = note[0], Unconfirmed.from_fields(note[1])

@@ -1,0 +1,11 @@
+# A job's retry passed an item that an earlier try had gone on without
+
+**Found by** the testers' program of interleaved tries, while the fixes for items that were counted twice were checked. The code before those fixes did the same.
+
+**How it showed.** A pickled job released one item under a key, received another under it, and released that too. Another try from the same pickle got the second item at its first `receive`, with no error.
+
+**Cause.** The first attempt's note was signed by the job, so the retry left it to be repeated. The second's was not, so the retry recorded it, and counted every attempt up to that one as spent.
+
+**Fix.** A try reads no later note of a key until it has repeated the attempts that its job has signed.
+
+**Test.** `test_a_retry_repeats_a_recorded_release_although_the_last_try_died_of_a_later_item` in `python/tests/test_retried_jobs.py`.
