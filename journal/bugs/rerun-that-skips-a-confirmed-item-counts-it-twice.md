@@ -19,7 +19,7 @@ A `resume` deletes the entries, or the confirm from before it would pass likewis
 
 **Cost.** A rerun that would have tried the same round again must resume too, and so must a run that releases an item after its given-up confirm has got through. Both make the very calls of a program that goes on to its next round.
 A rerun that releases only where its first run did is not affected. But one whose work fails by chance gets past the confirmed items since its checkpoint only when none of them fails, and one that always fails there never does.
-Such a program must try again before it releases. A run with forks or copies makes one more write for each `resume` and each replayed keyed confirm.
+Such a program must try again before it releases. A run that uses the key of a confirmed `receive` again, and releases that item, is refused too. A run with forks or copies makes one more write for each `resume` and each replayed keyed confirm.
 
 **Rejected.** To hand the item out again and refuse only later steps would spare programs that make none, but a fork's steps cannot be stopped that way.
 To let a copy from the same pickle have the item again fails for a pool that unpickles one client for all its rounds.

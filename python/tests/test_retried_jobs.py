@@ -60,6 +60,24 @@ def test_a_retry_repeats_a_recorded_release_although_the_last_try_died_of_a_late
         assert release_one(pickle.loads(job)) == "x"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a try that has just released an item passes for dead")
+def test_two_tries_that_both_go_on_have_got_the_same_item(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me:
+        job = pickle.dumps(me)
+        tries, items = [pickle.loads(job), pickle.loads(job)], []
+        for each in tries:
+            item = each.step("job").queue("jobs").receive()
+            each.queue("jobs").release(item.lease)
+            items.append(item.value)
+            client.queue("jobs").take()
+        with contextlib.suppress(OutcomeUnknownError):
+            for each in tries:
+                each.step("end").counter("ends").add()
+            assert items[0] == items[1]
+
+
 def lose_a_try_and_do_another_job(me, holds, was_tried_again, outcomes):
     held = me.step("job 1").queue("jobs").receive()
     holds.set()
