@@ -133,20 +133,47 @@ and at least one of these two must wait for a group that it does not use.
 |---|---|
 | A takeover that goes on after 500 ms without a group | Built and run. In `aRerunMakesNoCallInPlaceOfOneWhoseRecordIsOutOfReach`, 4 of 24 reruns changed a counter under a number that already had a record. |
 | A majority of groups in place of the name's | Not built. It meets the bound, but every step, and every call's first use of a group, would be written to half of all groups. |
-| Registering each range of slots at the name's group, under the run's turn, before its first use | Not built. It looks sound, and would narrow a takeover to the name's group and those that the worker has used. |
+| Registering each range of slots at the name's group, under the run's turn, before its first use | [Built and run](#registration), and not merged. It frees most reruns, but holds up first runs, and trusts one group's memory. |
 
-Registration is what is left to try. A first run would pay a round trip for each new range, and would then need its name's group in the middle of its work, as it
-does not now. Calls take shortcuts past their homes, so clients must register, and Python's has no XXH3 with which to find a name's slot. Snapshots must hold the ranges.
-A restore must widen them to all slots, since after a salvage the name's group can be older than the rest.
+### Registration
 
-### What registration would have to change
+It took about 450 lines on the nodes, and no change to either client.
 
-This comes from reading the code with a view to building it. None of it was built or run, so registration is still untried.
+- A name's own group kept the ranges of slots that the name had not used, up to 16 of them. A name from an earlier release or a backup had none.
+- A relay held a call with a turn above 0 until that group had struck out the range of the call's group. It asked once for each connection, turn and group.
+  The group refused any turn but the latest, whose takeover might have passed that range by.
+- A takeover still asked every group. After a second it did without the unused ones, and let the next round begin.
+- A group whose turn had never been raised looked for an earlier release's records under any turn, and not only under the first.
 
-- Clients need not find slots. A group could answer a new numbered call of a name that it does not know with "register first" and its own range. The client would register that under its turn, and send the call again.
-- A group that no takeover has raised still has turn 1. So it may accept only a call that says that it is registered, and the name's group must refuse a registration under an old turn.
-- `TurnDesk` makes one round at a time in each namespace, and a round ends only when all its groups have answered. One worker that has used a dead group would hold up every other
-  takeover through that relay, so rounds must be kept for each range.
-- A takeover's answer names the eras of all groups. That must be narrowed to the registered ranges too.
-- `$raise-turns` is also how a run learns of an earlier release's records, and of a higher floor. A name that began under an earlier release has no ranges, and must count as using all slots.
-- The name's group stays necessary, by the proof above. So both tests that are expected to fail would still fail for a name whose own group is down, and the README's row could only be narrowed.
+Two of six real nodes were killed under Python workers, which stopped half of the groups. These are the workers that went on, of those whose counters were served, in one run each.
+
+| Worker | 0.5.0 | With registration |
+|---|---|---|
+| A rerun | 0 of 27 | 19 of 27 |
+| A first run, at the counter that it had used | 14 of 23 | 18 of 23 |
+| A first run, at a new counter | 9 of 12 | 9 of 12 |
+
+No answer was wrong, and none of 48 reruns that differed made its call. But two simulated stories that pass without registration failed with it, and each would fail with any fix.
+
+**A first run must wait in place of the rerun.** It had begun, its name's group went down, and it then waited at its first call to a sound group. By the proof above, a rerun
+may do without a group only if the first run asks elsewhere before it uses that group. So a fix only moves the wait, though to one group instead of all.
+
+**A group that goes back in time takes other groups' fences with it.** A first run made its call 2 in group B. Its name's group went back to before that registration,
+and B went down. A rerun then made a different call 2, which ran. Without registration it waits for B, and gets `DIVERGED`. The rerun sees just what it would if the name had never used B,
+so no rule can serve one and refuse the other. Keeping the ranges in more groups only means that more must go back, and more must be up.
+This needs one of the cases in which safety is impossible, and a name's group that goes back to before its `begin` gives the same wrong answer today. But registration would widen that from a
+worker's first moments to its whole life, whenever another group is a second late.
+
+| Check | Result |
+|---|---|
+| The unit tests of the state and the node, and the old logs | They passed, once three had been told of the new call and the longer answer to a draw. |
+| The simulator's stories | They passed, once one counted the new call. `aRerunMakesNewCalls` still failed, since its name's own group is down. |
+| Seeds 1 to 1,000 | In seed 869 a set of tasks did not finish in time. It was not traced. |
+| The seeds that once failed | Seed 51391 did not finish its calls, when run the other way. It was not traced. |
+| A planted bug, by which a takeover does without any late group | Stories caught it. The first 151 seeds did not, so seeds say little about this rule. |
+
+**A wrong guess.** Takeovers at first went on when a group was reported as stuck. That happens only if none of its replicas answers, so they still waited for a group with one replica left.
+
+**What is left.** No fix keeps both today's answers and today's service to first runs. If the trade is wanted, two things would improve it, and neither was built.
+A name from an earlier release or a backup could learn its unused ranges from its first complete takeover, if the name's group drew a new turn as it stored them, so that a late copy did nothing.
+And a client could carry proof of its registration, so that a move or a shortcut did not need the name's group again.
