@@ -154,6 +154,22 @@ def test_the_size_of_passes_does_not_change_a_model_whose_nodes_try_further_feat
         assert nodes_of(forest.fit(X, X.sum(axis=1))) == expected
 
 
+def test_passes_shrink_if_other_data_leaves_them_no_room(monkeypatch):
+    X, y = table(RandomForestRegressor, 600)
+    forest = RandomForestRegressor(2, max_depth=2, growth="levels", random_state=0)
+    expected, pass_here = nodes_of(forest.fit(X, y)), levels._pass_here
+
+    def cramped(trees):
+        if trees.plan.pass_bytes > grove.PASS_BYTES // 4:
+            raise muster.DidNotHappenError(
+                muster.Status.FULL, "a node's heap is too short of room for writes of 9 bytes"
+            )
+        return pass_here(trees)
+
+    monkeypatch.setattr(levels, "_pass_here", cramped)
+    assert nodes_of(forest.fit(X, y)) == expected
+
+
 def test_passes_shrink_until_small_heaps_take_them(request, monkeypatch):
     monkeypatch.setenv("MUSTER_JAVA_OPTS", "-Xmx256m")
     nodes = request.getfixturevalue("doomed_cluster").nodes

@@ -92,6 +92,8 @@ class Levels:
 
 def _is_of_too_large_task(error: MusterError) -> bool:
     """Its worker is told so. The others only learn why the set was aborted."""
+    if error.status is Status.FULL:  # Only beside what the nodes hold, which the worker has waited in vain to be freed.
+        return "too short of room for writes" in error.message
     return error.status is Status.TOO_LARGE or (error.status is Status.ABORTED and " is too large: " in error.message)
 
 
