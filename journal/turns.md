@@ -137,7 +137,7 @@ and at least one of these two must wait for a group that it does not use.
 
 ### Registration
 
-It took about 450 lines on the nodes, and no change to either client.
+It took about 480 lines on the nodes, and no change to either client.
 
 - A name's own group kept the ranges of slots that the name had not used, up to 16 of them. A name from an earlier release or a backup had none.
 - A relay held a call with a turn above 0 until that group had struck out the range of the call's group. It asked once for each connection, turn and group.
@@ -153,7 +153,7 @@ Two of six real nodes were killed under Python workers, which stopped half of th
 | A first run, at the counter that it had used | 14 of 23 | 18 of 23 |
 | A first run, at a new counter | 9 of 12 | 9 of 12 |
 
-No answer was wrong, and none of 48 reruns that differed made its call. But two simulated stories that pass without registration failed with it, and each would fail with any fix.
+No answer was wrong, and none of 48 reruns that differed made its call. But two simulated stories that pass without registration failed with it, and any fix would fail stories of the same two kinds.
 
 **A first run must wait in place of the rerun.** It had begun, its name's group went down, and it then waited at its first call to a sound group. By the proof above, a rerun
 may do without a group only if the first run asks elsewhere before it uses that group. So a fix only moves the wait, though to one group instead of all.
@@ -162,7 +162,7 @@ may do without a group only if the first run asks elsewhere before it uses that 
 and B went down. A rerun then made a different call 2, which ran. Without registration it waits for B, and gets `DIVERGED`. The rerun sees just what it would if the name had never used B,
 so no rule can serve one and refuse the other. Keeping the ranges in more groups only means that more must go back, and more must be up.
 This needs one of the cases in which safety is impossible, and a name's group that goes back to before its `begin` gives the same wrong answer today. But registration would widen that from a
-worker's first moments to its whole life, whenever another group is a second late.
+worker's first moments to its whole life, whenever the group with the record is a second late.
 
 | Check | Result |
 |---|---|
