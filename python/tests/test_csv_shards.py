@@ -60,6 +60,18 @@ def test_a_compressed_shard_is_read_whole_or_refused(tmp_path, suffix, compress)
             classes_in(first + spoiled)
 
 
+@pytest.mark.parametrize("suffix", ["tar", "tar.gz", "tar.xz"])
+def test_a_tar_archive_is_refused_with_a_url_that_works(tmp_path, suffix):
+    path = tmp_path / f"shard.csv.{suffix}"
+    pandas.DataFrame({"width": [1, 2], "label": ["ash", "oak"]}).to_csv(
+        path, index=False, compression={"method": "tar", "archive_name": "shard.csv"}
+    )
+    forest = forests.RandomForestClassifier(1)
+    with pytest.raises(ValueError, match="tar://NAME::URL"):
+        forest.fit([str(path)], "label")
+    assert forest.fit([f"tar://shard.csv::{path}"], "label").classes_.tolist() == ["ash", "oak"]
+
+
 def test_many_streams_are_read_without_copying_the_rest_for_each(tmp_path, monkeypatch):
     class Counting:
         given = 0

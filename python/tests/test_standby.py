@@ -224,6 +224,19 @@ print("no child is left")
     assert output_of(python("-c", program)) == "no child is left\n"
 
 
+def test_reaping_outlasts_a_lack_of_descriptors():
+    program = """
+import os, resource
+from muster._reaping import reap_standbys
+child = os.fork() or os._exit(0)
+os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+reap_standbys()
+print("returned")
+"""
+    assert output_of(python("-c", program)) == "returned\n"
+
+
 def test_the_reaper_lets_gevents_loop_end():
     pytest.importorskip("gevent")
     program = """

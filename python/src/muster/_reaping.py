@@ -29,7 +29,7 @@ def take_standbys_name() -> None:
 
 def reap_standbys() -> None:
     if sys.platform == "linux":
-        with suppress(ChildProcessError, FileNotFoundError):
+        with suppress(OSError):  # It may have no child, no /proc, or no descriptor just now.
             if posix.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None:
                 for process in filter(str.isdigit, os.listdir("/proc")):
                     _reap_if_standby(process)

@@ -54,6 +54,8 @@ def partitions_among(urls: Sequence[str], special: Sequence[str]) -> tuple[tuple
 def read_table(url: str, special: Sequence[str], text: str | None, partitions: Sequence[str]) -> Any:
     """The special columns are kept even if they are an index. The one named `text` gets no type by guessing."""
     name = _paths_in(url)[0].lower()
+    if re.search(r"\.(tgz|tar(\.(gz|bz2|xz|zst))?)$", name):
+        raise ValueError("it is a tar archive: list each of its files as tar://NAME::URL")
     with _opened(url, "zstd" if name.endswith(".zst") else fsspec.utils.infer_compression(name)) as file:
         if name.endswith((".parquet", ".parq", ".pq")):
             table = pyarrow.parquet.read_table(file, partitioning=None, page_checksum_verification=True)
