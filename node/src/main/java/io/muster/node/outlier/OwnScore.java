@@ -74,7 +74,8 @@ final class OwnScore {
             boolean relapsed = now - lastBadAt < holdMillis + LONGEST_HOLD_MILLIS / 10;
             holdMillis = relapsed ? Math.min(3 * holdMillis, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
         }
-        if (verdict != Aside.NO && isBad) {
+        // A busy host has a lone bad period now and then, which would begin a long hold again for ever.
+        if (isBad && badPeriods >= BAD_PERIODS) {
             lastBadAt = now;
         } else if (now - lastBadAt >= holdMillis) {
             verdict = Aside.NO;

@@ -51,6 +51,26 @@ class OwnScoreTest {
         assertThat(after(3, lossy, 0)).isEqualTo(Aside.SLOW_NETWORK);
     }
 
+    @Test
+    void pausesThatWouldNotSetANodeAsideDoNotKeepItThere() {
+        Score late = new Score(new Lateness(100, 100, 95), new Lateness(0, 0, 0));
+        assertThat(after(30, late, 0)).isEqualTo(Aside.SLOW_NETWORK);
+        for (int i = 0; i < 5; i++) {
+            after(6, Score.PROMPT, 0);
+            after(1, late, 0);
+        }
+        assertThat(score.verdict()).isEqualTo(Aside.NO);
+    }
+
+    @Test
+    void butANodeThatIsMostlyLateStays() {
+        Score late = new Score(new Lateness(100, 100, 95), new Lateness(0, 0, 0));
+        for (int i = 0; i < 20; i++) {
+            after(3, late, 0);
+            assertThat(after(2, Score.PROMPT, 0)).isEqualTo(Aside.SLOW_NETWORK);
+        }
+    }
+
     /** Like the figures of real nodes at 3% loss. */
     @Test
     void lightLossCountsOnceItHasLasted() {
