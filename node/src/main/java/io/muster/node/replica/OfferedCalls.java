@@ -1,5 +1,7 @@
 package io.muster.node.replica;
 
+import static java.util.Comparator.comparingLong;
+
 import io.muster.node.pile.Pulls;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
@@ -27,6 +29,9 @@ final class OfferedCalls {
     /** Another passes a home whose call has taken this long, and twice as long as its own last. */
     private static final long SLOW_PULL_MILLIS = 250;
 
+    /** A caller that has offered nothing for a while makes up for no more turns than this. */
+    private static final int MOST_TURNS_OWED = 3;
+
     private final NodeView view;
     private final ReplicaOutbox outbox;
     private final LongCalls longCalls;
@@ -35,6 +40,10 @@ final class OfferedCalls {
     /** The calls that have yet to be applied, and how far the group had applied its log when each was last offered. */
     private final Map<OfferId, Long> known = new HashMap<>();
 
+    /** It outlasts a line, which often runs empty while its home awaits answers. */
+    private final Map<Caller, Long> turnsTaken = new HashMap<>();
+
+    private long mostTurnsTaken;
     private final List<Arriving> arriving = new ArrayList<>();
     private final Map<Integer, Long> lastPullMillis = new HashMap<>();
 
@@ -70,18 +79,22 @@ final class OfferedCalls {
     /** Forgets the offers of past terms, whose homes turn to the next primary. */
     void tick() {
         known.keySet().removeIf(id -> !id.caller.isStillServed());
+        turnsTaken.keySet().removeIf(caller -> !caller.isStillServed());
     }
 
     /** Asks for calls until so many bytes are on their way. */
     void pull(long mostBytes) {
         for (boolean hasTaken = true; hasTaken && !lines.isEmpty(); ) {
             hasTaken = false;
-            for (Caller caller : List.copyOf(lines.keySet())) {
+            for (Caller caller :
+                    lines.keySet().stream().sorted(comparingLong(this::turnsOf)).toList()) {
                 Queue<Offer> line = Objects.requireNonNull(lines.get(caller));
                 if (!caller.isStillServed()) {
                     lines.remove(caller);
                 } else if (caller.primary.isReadyFor(line.element().start) && mayAsk(caller.home, mostBytes)) {
                     hasTaken = true;
+                    turnsTaken.put(caller, turnsOf(caller) + 1);
+                    mostTurnsTaken = Math.max(mostTurnsTaken, turnsOf(caller));
                     take(line.remove());
                     lines.remove(caller);
                     if (!line.isEmpty()) {
@@ -90,6 +103,10 @@ final class OfferedCalls {
                 }
             }
         }
+    }
+
+    private long turnsOf(Caller caller) {
+        return Math.max(turnsTaken.getOrDefault(caller, 0L), mostTurnsTaken - MOST_TURNS_OWED);
     }
 
     /** Only one slow home's calls go uncounted, so what may arrive at once stays bounded. */

@@ -75,10 +75,44 @@ class OfferedCallStoriesTest extends CombiningStory {
     /** Each pull takes so long that its home is passed as slow. */
     @Test
     void neitherOfTwoEquallySlowHomesGetsFarAhead() {
+        assertNeitherGetsFarAhead(ITEM);
+    }
+
+    /** With calls of this size, a home's line runs empty at the wrong moments. */
+    @Test
+    void norIfTheirLinesOftenRunEmpty() {
+        byte[] item = new byte[205 << 10];
+        new SplittableRandom(1).nextBytes(item);
+        assertNeitherGetsFarAhead(item);
+    }
+
+    @Test
+    void aHomeWhoseLineRanEmptyDoesNotGoFirstForOfferingFirst() {
+        List<SimulatedClient> ahead = workers(2, this::clientOnlyOf, d);
+        SimulatedClient behind = workers(1, this::clientOnlyOf, e).getFirst();
+        List<SimulatedClient> fillers = workers(3, this::clientOnlyOf, a);
+        valueOf(put(ahead.getFirst()));
+        world.runFor(SECOND);
+        Cut uncommitted = network.hold(oneWay(a, b).or(oneWay(a, c)).and(packet -> packet.lane() != Lane.CONTROL));
+        var filling = putByEach(fillers);
+        world.runFor(20 * MILLISECOND);
+        byte[] pulledAlone = new byte[PULLED_AT_ONCE * BYTES];
+        var early = put(ahead.getLast(), pulledAlone);
+        world.runFor(20 * MILLISECOND);
+        var late = put(behind, pulledAlone);
+        world.runFor(20 * MILLISECOND);
+        assertThat(counted(CALLS_PULLED)).as("both wait at their homes").isEqualTo(4);
+        uncommitted.heal();
+
+        resultsOf(filling);
+        assertThat(resultsOf(List.of(late, early))).containsExactly(5L, 6L);
+    }
+
+    private void assertNeitherGetsFarAhead(byte[] item) {
         List<SimulatedClient> writers = workers(6, this::clientOnlyOf, d, e);
         network.uplinks().limit(1 << 20);
         SortedMap<Long, Machine> homeByPlace = new TreeMap<>();
-        writers.forEach(writer -> keepPutting(writer, homeByPlace));
+        writers.forEach(writer -> keepPutting(writer, item, homeByPlace));
         within(MINUTE, () -> homeByPlace.size() >= 100);
         writers.forEach(SimulatedClient::kill);
         int lead = 0;
@@ -88,10 +122,10 @@ class OfferedCallStoriesTest extends CombiningStory {
         }
     }
 
-    private static void keepPutting(SimulatedClient writer, Map<Long, Machine> homeByPlace) {
-        writer.follow(put(writer)).then(place -> {
+    private static void keepPutting(SimulatedClient writer, byte[] item, Map<Long, Machine> homeByPlace) {
+        writer.follow(put(writer, item)).then(place -> {
             homeByPlace.put(place.number(), writer.socket().machine());
-            keepPutting(writer, homeByPlace);
+            keepPutting(writer, item, homeByPlace);
         });
     }
 
@@ -200,6 +234,10 @@ class OfferedCallStoriesTest extends CombiningStory {
     }
 
     private static CompletableFuture<Object> put(SimulatedClient writer) {
-        return writer.muster().callAsync("queue", "q", "put", (Object) ITEM);
+        return put(writer, ITEM);
+    }
+
+    private static CompletableFuture<Object> put(SimulatedClient writer, byte[] item) {
+        return writer.muster().callAsync("queue", "q", "put", (Object) item);
     }
 }
