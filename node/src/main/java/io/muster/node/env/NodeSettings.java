@@ -83,6 +83,11 @@ public record NodeSettings(
         return (long) PIECES_IN_WINDOW * pieceBytes();
     }
 
+    /** The window while small calls come. Less than such a call may itself take would only slow the bulk. */
+    public long narrowBulkWindowBytes() {
+        return Math.min(bulkWindowBytes(), Math.max(pieceBytes(), Payload.BULK_BYTES));
+    }
+
     public long halfHeapBytes() {
         return stateBytes() + LARGE_CALL_BYTES;
     }

@@ -16,8 +16,6 @@ public final class BulkWindow {
     /** After a small call, more are expected for this long. */
     private static final long NARROW_MILLIS = 50;
 
-    private static final int NARROWING = 4;
-
     /** One primary's bulk. */
     public interface Source {
         long uncommittedBytes();
@@ -29,6 +27,7 @@ public final class BulkWindow {
     }
 
     private final long limitBytes;
+    private final long narrowBytes;
 
     /** The sources that have any bulk, in the order of their turns, and until when each one's bytes count. */
     private final SequencedMap<Source, Long> countedUntil = new LinkedHashMap<>();
@@ -36,8 +35,9 @@ public final class BulkWindow {
     private long roomBytes;
     private long narrowUntil;
 
-    public BulkWindow(long limitBytes) {
+    public BulkWindow(long limitBytes, long narrowBytes) {
         this.limitBytes = limitBytes;
+        this.narrowBytes = narrowBytes;
     }
 
     /** False while it will stay narrow for a good while anyway. */
@@ -51,7 +51,7 @@ public final class BulkWindow {
     }
 
     public long widthBytes(long now) {
-        return now < narrowUntil ? limitBytes / NARROWING : limitBytes;
+        return now < narrowUntil ? narrowBytes : limitBytes;
     }
 
     /** Lets in what fits. The sources are all that have bulk waiting or uncommitted. */

@@ -82,7 +82,8 @@ public final class Replicas implements ReplicaKeeper {
         leftOut = new LeftOutGroups(view, store, budget, this);
         lifecycle = new ReplicaLifecycle(view, store, outbox, this);
         shared = new GroupReplica.Shared(this, folder, leftOut.starts, new LoneCaller(), new DigestAudit.Counts());
-        bulkWindow = new BulkWindow(view.settings().bulkWindowBytes());
+        bulkWindow = new BulkWindow(
+                view.settings().bulkWindowBytes(), view.settings().narrowBulkWindowBytes());
         longDeletes = new LongDeletes(view, store, budget);
         offeredCalls = new OfferedCalls(view, outbox, new LongCalls(view, outbox, longDeletes));
         missedEntries = new MissedEntries(view, store, budget);

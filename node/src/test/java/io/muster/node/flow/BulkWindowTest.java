@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class BulkWindowTest {
     private static final int ENTRY_BYTES = 100;
 
-    private final BulkWindow window = new BulkWindow(3 * ENTRY_BYTES);
+    private final BulkWindow window = new BulkWindow(3 * ENTRY_BYTES, 3 * ENTRY_BYTES / 4);
     private final StringBuilder turns = new StringBuilder();
     private final Endless first = new Endless('a');
     private final Endless second = new Endless('b');

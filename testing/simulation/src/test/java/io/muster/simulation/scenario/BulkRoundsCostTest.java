@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.workload.BulkRounds;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +27,19 @@ class BulkRoundsCostTest extends Story {
         long logged = a.running().status().logBytesWritten();
         assertThat(logged).as("bytes logged").isLessThan(WORKERS * BulkRounds.BYTES_PER_WORKER * 3 / 4);
         assertThat(world.now() - began).as("simulated time").isLessThan(setup().nanosToLog(logged) * 3 / 2);
+    }
+
+    /** No small call would notice a window that is smaller than such a call may itself be. */
+    @Test
+    void smallCallsDoNotNarrowSoSmallAWindow() {
+        keepAdding(cluster.connect("small", null));
+        long began = world.now();
+        within(2 * MINUTE, new BulkRounds(cluster, 2, world.newDice())::isFinished);
+
+        assertThat(world.now() - began).isLessThan(setup().nanosToLog(2 * BulkRounds.BYTES_PER_WORKER) * 3 / 2);
+    }
+
+    private static void keepAdding(SimulatedClient client) {
+        client.follow(client.muster().callAsync("counter", "small", "add", 1)).then(_ -> keepAdding(client));
     }
 }
