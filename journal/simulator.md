@@ -374,5 +374,5 @@ It ran 28,161 seeds from 1200000000, 2,000 at a time, each range on the newest c
 | 1200009863, 1200017125 | A backup's pause let leases lapse. Fixed. |
 | 1200022646 | [Calls that were handed back repeated the node's own work](bugs/handed-back-calls-repeat-the-nodes-own-work.md). Fixed. |
 | 1200000509, 1200014478, 1200021637, 1200022837 | Faults of the checkers, which were mended. |
-| 1200015906 | [Slow, and not stuck](bugs/bulk-rounds-outlast-the-simulator.md). It still fails. |
-| 1200026416, at 90d05d850 | A task's worker lost its lease, though no fault had reached it. Not traced. |
+| 1200015906 | [Small calls narrowed a window that was already tiny](bugs/bulk-rounds-outlast-the-simulator.md). |
+| 1200026416, at 90d05d850 | A task's worker lost its lease, though no fault had reached it. [It had been told to stop renewing](bugs/next-task-lapses-after-a-wave.md). |

@@ -18,5 +18,4 @@ A home used to wait up to a second before it sent a call again that had been put
 On real nodes, a Python worker with a lease of 1.5 s lost its task to four pauses that ran out, and keeps it now.
 The test of [a timer that falls due in a pause](backup-pause-drops-set-timer.md) now runs under version 5's rules, the only ones under which that happens.
 
-**Still open.** A lease of 300 ms is lost after a pause, since the client [rests after a late renewal](late-renewals-fill-a-slow-log.md). Without that rest, the Java client keeps it. Resting only after two late renewals in a row might do, in both clients
-and the standby, but it must be tried on the three seeds that the rest mended. `PausedLeasesTest.evenWithAVeryShortLease` is expected to fail.
+**Later.** A lease of 300 ms was still lost after a pause, to [its client's rest](short-lease-rests-after-a-pause.md).

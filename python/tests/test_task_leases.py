@@ -15,6 +15,7 @@ from proxy import Proxy
 import muster
 from muster import _renewals
 from muster._engine.request import Options
+from muster._task_history import Trail
 from muster._task_worker import Terms, Worker
 
 
@@ -174,3 +175,55 @@ def test_a_short_lease_in_a_slow_cluster_is_not_renewed_as_fast_as_it_can_be(mon
     while clock.now < 10:
         renewals._renew(renewals._await_due(), SimpleNamespace(send=time_out))
     assert 5 <= clock.renewals <= 15
+
+
+def renewal_times(monkeypatch, lease_millis, answer_at):
+    """When renewals are answered in ten simulated seconds, if one that is sent at `t` can be at `answer_at(t)`."""
+    clock, answers = SimpleNamespace(now=0.0), []
+
+    def pass_time(seconds):
+        clock.now += max(seconds, 1e-6)
+
+    def send(requests):
+        for request in requests:
+            wait = answer_at(clock.now) - clock.now
+            pass_time(min(wait, request.options.deadline))
+            if wait > request.options.deadline:
+                request.finish(None, muster.OutcomeUnknownError(muster.Status.NO_ANSWER, "the deadline passed"))
+            else:
+                request.finish(True, None)
+                answers.append(clock.now)
+
+    monkeypatch.setattr(_renewals, "monotonic", lambda: clock.now if threading.get_ident() == own else time.monotonic())
+    own, renewals = threading.get_ident(), _renewals.Renewals(None, None)
+    renewals._wakes_at, renewals._changed.wait = 0.0, pass_time  # So it starts no thread.
+    renewals._cover = SimpleNamespace(keep_only=lambda _: None, postpone=lambda *_: None)
+    renewals.add(Worker("t", Terms(1, lease_millis, 1, True, 0, "", False), Options(), None))
+    next(iter(renewals._due))._held = (0,)
+    while clock.now < 10:
+        renewals._renew(renewals._await_due(), SimpleNamespace(send=send))
+    return answers
+
+
+def test_nor_is_one_whose_renewals_are_all_answered_late(monkeypatch):
+    assert 5 <= len(renewal_times(monkeypatch, 30, lambda now: now + 0.05)) <= 15
+
+
+def test_a_short_lease_is_renewed_in_time_after_a_pause_that_took_nothing_from_it(monkeypatch):
+    for end in (1 + twentieths / 20 for twentieths in range(1, 41)):
+        answers = renewal_times(monkeypatch, 300, lambda now, end=end: (max(now, end) if now >= 1 else now) + 0.001)
+        on_groups_clock = [at if at < end else at - (end - 1) for at in answers]
+        assert max(later - earlier for earlier, later in zip(on_groups_clock, on_groups_clock[1:])) < 0.3, end
+
+
+def test_a_worker_whose_lease_has_ended_renews_again_while_its_finish_claims():
+    worker = Worker("t", Terms(2, 300, 1, True, 0, "", False), Options(), Trail("t", 2, {}))
+    worker._take(array("q", [0]))
+    renewal = worker.renewal()
+    renewal.finish(False, None)
+    renewal.outcome()
+    worker.begin_ending()
+    assert worker.renewal() is None
+    finishing = worker.finish([], claims=True)
+    next(finishing)
+    assert worker.renewal() is not None

@@ -97,6 +97,8 @@ class Worker:
         overlap = (True,) if self._terms.overlaps and not leaves else ()
         self._proven = True
         self.trail.did(index)
+        if claims:
+            self._grants += 1  # Its home may claim for it while the writes are made, even if its lease had ended.
 
         def finishing(*given: object) -> Request[Any]:
             return self._wait("finish", index, *overlap, *given, *(self._claim() if claims else ()))

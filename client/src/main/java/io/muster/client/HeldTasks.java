@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class HeldTasks {
     private static final int RENEWALS_PER_LEASE = 3;
 
-    /** Renewals of a shorter lease that come late are kept this far apart, or they would crowd the tasks' own calls out of a slow log. */
+    /** Renewals of a shorter lease that keep coming late are kept this far apart, or they would crowd the tasks' own calls out of a slow log. */
     private static final Duration LATE_SPACING = Duration.ofSeconds(1);
+
+    /** A late renewal that follows so many prompt ones may just have met a pause, which takes nothing from the lease. */
+    private static final int PROMPT_RUN = 2;
 
     private static final Set<Status> CANCELLING =
             Set.of(Status.ABORTED, Status.DELETED, Status.NO_NAMESPACE, Status.DROPPED);
@@ -42,6 +45,7 @@ final class HeldTasks {
     private long beatsBeforeRedial;
     private long beatsUnanswered;
     private long beatsToRest;
+    private long promptInARow = PROMPT_RUN;
     private volatile @Nullable MusterException cancellation;
 
     record Failure(String error, byte[] traceback) {}
@@ -111,7 +115,7 @@ final class HeldTasks {
         first = tasks.length;
     }
 
-    /** A call of {@code hold} gives it a lease, even if the last had ended. */
+    /** A call of {@code hold}, or a finish that claims, gives it a lease, even if the last had ended. */
     synchronized void expectLease() {
         grants++;
         leaseEnded = false;
@@ -181,7 +185,10 @@ final class HeldTasks {
         if (apart) {
             beatsBeforeRedial = pause;
         } else if (beatsUnanswered >= RENEWALS_PER_LEASE) {
-            beatsToRest = pause;
+            beatsToRest = promptInARow < PROMPT_RUN ? pause : 0;
+            promptInARow = 0;
+        } else {
+            promptInARow++;
         }
         renewing &= apart;
         renewingApart &= !apart;

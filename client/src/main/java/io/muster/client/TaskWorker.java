@@ -313,6 +313,9 @@ final class TaskWorker {
         boolean claims = held.size() == 1 && !task.isLast();
         proven = true;
         trail.did(task.index());
+        if (claims) {
+            held.expectLease();
+        }
         return submit(task, writes, claims).thenCompose(result -> {
             held.dropFirst();
             boolean beaten = Boolean.TRUE.equals(result);

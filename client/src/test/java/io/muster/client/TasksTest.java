@@ -254,6 +254,19 @@ class TasksTest {
     }
 
     @Test
+    void aWorkerWhoseLeaseHasEndedRenewsAgainWhileItsFinishClaims() {
+        CompletableFuture<Object> body = new CompletableFuture<>();
+        ada.tasks("t", 4).withLease(Duration.ofMillis(300)).runAsync(task -> body);
+        cluster.next().answer(new long[] {0});
+        cluster.run(110);
+        cluster.next().answer(false);
+        body.complete(0);
+        assertThat(cluster.next().call().operation()).startsWith("tasks t finish");
+        cluster.run(100);
+        assertThat(sent(1).get(0).call().operation()).startsWith("tasks t renew");
+    }
+
+    @Test
     void aWorkerWhoseLeaseHasEndedClaimsBeforeItsNextTask() {
         CompletableFuture<Object> body = new CompletableFuture<>();
         ada.tasks("t", 4).inBatchesOf(4).withLease(Duration.ofMillis(300)).runAsync(task -> body);

@@ -52,8 +52,8 @@ class TaskSetTest {
         tasks.call("applied", lastBatch);
     }
 
-    private Object renew(String worker, long task) {
-        return tasks.call("renew", id(worker), new long[] {task});
+    private Object renew(String worker, long... held) {
+        return tasks.call("renew", id(worker), held);
     }
 
     private void pass(int millis) {
@@ -485,10 +485,11 @@ class TaskSetTest {
         claim("ada");
         pass(LEASE_MILLIS + 50);
         complete(0);
-        assertThat(renew("ada", 1)).isEqualTo(false);
+        assertThat(renew("ada", 1)).as("it may yet win it").isEqualTo(true);
+        assertThat(renew("ada", 0, 1)).as("but has no lease").isEqualTo(false);
         assertThat(tasks.call("hold", id("ada"), 0, "ada", LEASE_MILLIS)).isEqualTo(false);
         assertThat(tasks.call("hold", id("ada"), 1, "ada", LEASE_MILLIS)).isEqualTo(true);
         tasks.reload();
-        assertThat(renew("ada", 1)).isEqualTo(true);
+        assertThat(renew("ada", 0, 1)).isEqualTo(true);
     }
 }

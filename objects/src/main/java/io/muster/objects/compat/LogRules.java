@@ -409,6 +409,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, a worker whose task a wave had reserved was told to stop renewing, though its finish could still win. */
+    public boolean keepsFinishersRenewing() {
+        return isSince(6);
+    }
+
     /** Before, a group's clock ran during a backup's pause, which keeps renewals out. */
     public boolean stopsClockInPauses() {
         return isSince(6);

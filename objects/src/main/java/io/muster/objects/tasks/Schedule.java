@@ -328,6 +328,14 @@ final class Schedule {
         return allWon;
     }
 
+    /**
+     * Whether a worker is at its last task and may yet win it, even with no lease, as after a wave has reserved it. It must
+     * then go on renewing, since its home claims its next tasks while the writes are made.
+     */
+    boolean mayYetWin(long[] tasks) {
+        return tasks.length == 1 && taskLeases.task((int) tasks[0]) != null;
+    }
+
     /** Gives a worker that has done a task a lease on it, whoever else has one. Returns false unless the task is open. */
     boolean hold(Lease wanted, int index, long now) {
         OpenTask task = taskLeases.task(index);

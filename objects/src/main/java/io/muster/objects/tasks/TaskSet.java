@@ -214,7 +214,8 @@ public final class TaskSet implements LiveObject {
             renewed = set.schedule.renew(worker, held, call.now())
                     || (call.rules().tiesLeasesToAttempts()
                             && !set.commits.isEmpty()
-                            && set.schedule.renewAfter(worker, held, call.now()));
+                            && set.schedule.renewAfter(worker, held, call.now()))
+                    || (call.rules().keepsFinishersRenewing() && set.schedule.mayYetWin(held));
         } else if (set.schedule != null && fails) {
             try {
                 set.schedule.fail(

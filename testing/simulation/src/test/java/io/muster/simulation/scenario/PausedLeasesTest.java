@@ -23,7 +23,7 @@ class PausedLeasesTest extends TaskStory {
 
     /** The pauses begin and end at many points between two renewals, and the longest lift by themselves. */
     @ParameterizedTest
-    @ValueSource(ints = {700, 1500})
+    @ValueSource(ints = {300, 700, 1500})
     void aLiveWorkerKeepsItsTask(int leaseMillis) {
         SimulatedClient worker = clientOf(c);
         CompletableFuture<Void> body = new CompletableFuture<>();
@@ -45,10 +45,21 @@ class PausedLeasesTest extends TaskStory {
 
     @Test
     @ExpectedToFail(
-            value = "a lease of under a second rests after a late renewal, to spare a slow log",
+            value = "a lease of under a second rests after two late renewals in quick succession, to spare a slow log",
             withExceptions = AssertionError.class)
-    void evenWithAVeryShortLease() {
-        aLiveWorkerKeepsItsTask(300);
+    void evenIfTwoRenewalsInARowOfAVeryShortLeaseMeetPauses() {
+        SimulatedClient worker = clientOf(c);
+        worker.follow(onlyAttemptOf(worker, 300).runAsync(_ -> new CompletableFuture<>()));
+        world.runFor(SECOND);
+        SimulatedClient idle = clientOf(a);
+        Answer rival = work(idle, onlyAttemptOf(idle, 300), _ -> {});
+        for (int i = 0; i < 40; i++) {
+            world.runFor(i % 2 == 0 ? 2 * SECOND : 2L * i * MILLISECOND);
+            changeEveryGroup("pause", ++backups);
+            world.runFor(SECOND);
+            changeEveryGroup("resume", backups);
+        }
+        assertNoAnswerFor(SECOND, rival);
     }
 
     @Test
