@@ -174,4 +174,4 @@ This section names every test and checker that was changed. None was deleted. Ev
 | `CallsAtHomeTest` | It is new, and runs in simulated time. |
 
 No new test depends on a real clock, so load should not fail one. `OfferedCallStoriesTest` had begun to fail, and a75bbf7ae changed the node and left the story alone.
-The fault suite's `limping` [failed, and passed once under less load](fault-suite-on-0.6.0.md), with no change to it. That pass does not clear the failure, which is unexplained, as is that of `worker-processes`.
+The fault suite's `limping` [failed, and passed once under less load](fault-suite-on-0.6.0.md), with no change to it. That pass did not clear the failure. It was later [made to happen and fixed](bugs/lone-pauses-keep-a-node-aside.md), and so was [that of `worker-processes`](bugs/frozen-run-counts-as-refused.md).

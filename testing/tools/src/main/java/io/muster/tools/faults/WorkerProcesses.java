@@ -8,9 +8,13 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -20,12 +24,15 @@ import org.apache.commons.io.function.Uncheck;
 final class WorkerProcesses {
     private static final int FAULTS_IN_A_ROW = 5;
     private static final int EXIT_BY_SIGKILL = 128 + 9;
+    private static final Duration CLIENTS_DEADLINE = Duration.ofSeconds(30);
 
     private final Trial trial;
     private final boolean chained;
     private final List<Run> runs = new ArrayList<>();
     private final Set<Run> killed = new HashSet<>();
     private final Set<Run> frozen = new HashSet<>();
+    private final Map<Run, Long> frozenAtNanos = new HashMap<>();
+    private final Set<Run> frozenPastDeadline = new HashSet<>();
     private int faultsBeforeAKill;
 
     private record Run(int worker, Process process) {
@@ -75,9 +82,15 @@ final class WorkerProcesses {
                 runs.stream()
                         .filter(run -> !killed.contains(run) && !run.hasCompleted())
                         .filter(run -> run.process.exitValue() != WorkerProgram.RUN_ME_AGAIN)
+                        .filter(run -> !wasFrozenBeforeSending(run))
                         .map(Run::toString)
                         .toList());
         expectRightResults();
+    }
+
+    /** A call's deadline passes in a frozen process too, and one that had not been sent rightly did not happen. */
+    private boolean wasFrozenBeforeSending(Run run) {
+        return frozenPastDeadline.contains(run) && run.process.exitValue() == WorkerProgram.NOT_SENT_IN_TIME;
     }
 
     private void mistreat() throws IOException, InterruptedException {
@@ -130,6 +143,7 @@ final class WorkerProcesses {
 
     /** One that has just ended cannot be signalled. */
     private void freeze(Run run) throws IOException {
+        frozenAtNanos.put(run, System.nanoTime());
         if (Processes.signal("STOP", run.process.pid()).status() == 0) {
             frozen.add(run);
         }
@@ -138,6 +152,9 @@ final class WorkerProcesses {
     private void thaw(Run run) throws IOException {
         frozen.remove(run);
         Processes.signal("CONT", run.process.pid());
+        if (System.nanoTime() - Objects.requireNonNull(frozenAtNanos.get(run)) >= CLIENTS_DEADLINE.toNanos()) {
+            frozenPastDeadline.add(run);
+        }
     }
 
     /** No worker can claim for a round before all have claimed for the one before, so every line is known but for who has which tree. */

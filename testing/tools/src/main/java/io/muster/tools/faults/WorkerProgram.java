@@ -1,7 +1,9 @@
 package io.muster.tools.faults;
 
+import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
 import io.muster.client.OutcomeUnknownException;
+import io.muster.protocol.Status;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 
@@ -10,6 +12,7 @@ final class WorkerProgram {
     static final int WORKERS = 6;
     static final int ROUNDS = 400;
     static final int RUN_ME_AGAIN = 75;
+    static final int NOT_SENT_IN_TIME = 76;
 
     private static final int ROUNDS_PER_CHECKPOINT = 7;
     private static final Duration THINKING = Duration.ofMillis(20);
@@ -37,6 +40,12 @@ final class WorkerProgram {
             }
         } catch (OutcomeUnknownException e) {
             System.exit(RUN_ME_AGAIN);
+        } catch (DidNotHappenException e) {
+            if (e.status() != Status.NOT_SENT) {
+                throw e;
+            }
+            System.err.println(e);
+            System.exit(NOT_SENT_IN_TIME);
         }
     }
 
