@@ -53,7 +53,7 @@ public interface FolderTrial {
     /** What {@link #commit} was given, in this run or an earlier one. */
     byte @Nullable [] verdict();
 
-    /** Makes the folder this release's for good. The store must have been loaded. */
+    /** Makes the folder this release's for good, or leaves it on trial if the disk is full. The store must have been loaded. */
     void commit(byte[] verdict);
 
     /** The next start begins another trial, from the earlier release's files alone. */

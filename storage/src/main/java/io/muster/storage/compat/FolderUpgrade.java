@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.protocol.Payload;
 import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.DiskFullException;
 import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.Framing;
 import io.muster.storage.disk.UnusableFolderException;
@@ -97,16 +98,29 @@ public final class FolderUpgrade implements FolderTrial {
     @Override
     public void commit(byte[] decided) {
         try {
+            if (trySave(decided)) {
+                requireNonNull(overlay).commit();
+                verdict = decided;
+                trial = 0;
+            }
+        } catch (IOException e) {
+            onFailure.accept(e);
+        }
+    }
+
+    /** Without room it leaves no file, since an operator would take that for a commit. */
+    private boolean trySave(byte[] decided) throws IOException {
+        try {
             disk().delete(UpgradeTraces.VERDICT); // An earlier upgrade's must stay as it is until the commit.
-            try (var file = FrameWriter.begin(disk().open(UpgradeTraces.VERDICT), trial)) {
+            try (var opened = disk().open(UpgradeTraces.VERDICT)) {
+                FrameWriter file = FrameWriter.begin(opened, trial);
                 file.write(Payload.of(decided));
                 file.sync();
             }
-            requireNonNull(overlay).commit();
-            verdict = decided;
-            trial = 0;
-        } catch (IOException e) {
-            onFailure.accept(e);
+            return true;
+        } catch (DiskFullException _) {
+            folder.delete(new TrialFiles(folder).written() + UpgradeTraces.VERDICT);
+            return false;
         }
     }
 

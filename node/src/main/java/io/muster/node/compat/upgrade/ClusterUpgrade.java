@@ -158,11 +158,17 @@ public final class ClusterUpgrade {
         if (poll != null) {
             map.get().members().forEach(member -> poll.write(peers.ask(member.id(), Lane.CONTROL, Topic.UPGRADE)));
         }
-        if (now >= nextLogAt && !summary.equals(loggedSummary)) {
+        if (now >= nextLogAt && !progress().equals(loggedSummary)) {
             nextLogAt = now + LOG_MILLIS;
-            loggedSummary = summary;
-            LOG.warn("The upgrade {}", summary);
+            loggedSummary = progress();
+            LOG.warn("The upgrade {}", loggedSummary);
         }
+    }
+
+    private String progress() {
+        return standing.lacksRoom()
+                ? "waits for room on the disk of " + map.get().addressOf(self)
+                : summary;
     }
 
     private void reportKeysInDoubt() {
@@ -177,7 +183,7 @@ public final class ClusterUpgrade {
         if (!standing.isUndecided()) {
             reportKeysInDoubt();
         }
-        String stage = standing.refusal() != null ? UpgradeStatus.REFUSED + standing.refusal() : summary;
+        String stage = standing.refusal() != null ? UpgradeStatus.REFUSED + standing.refusal() : progress();
         return new UpgradeStatus(standing.trial.isOn() ? "the upgrade " + stage : "", standing.notice(), keysInDoubt);
     }
 

@@ -16,6 +16,7 @@ final class Standing {
     private @Nullable String refusal;
     private @Nullable String mustStopBecause;
     private String notice = "";
+    private boolean lacksRoom;
 
     Standing(int self, FolderTrial trial) {
         this.self = self;
@@ -41,6 +42,10 @@ final class Standing {
     @Nullable
     String mustStopBecause() {
         return mustStopBecause;
+    }
+
+    boolean lacksRoom() {
+        return lacksRoom;
     }
 
     /** The verdict's, in the run that obeyed it. */
@@ -71,7 +76,8 @@ final class Standing {
             return;
         }
         trial.commit(given.encode());
-        if (!trial.isOn()) {
+        lacksRoom = trial.isOn(); // Peers that have committed repeat the verdict, and the roll call goes on.
+        if (!lacksRoom) {
             verdict = given;
             refusal = null;
             notice = given.notice();

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upgrade is committed once every member is ready. Until then nothing is served, and the earlier release can go on. */
 class TrialStoriesTest extends TrialStory {
@@ -34,6 +36,29 @@ class TrialStoriesTest extends TrialStory {
         spare.start();
         assertReturns(read, 5);
         untilCommitted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCommitWaitsForRoomOnAFullDisk(boolean ofTheDecider) {
+        add(5);
+        Machine spare = joinNodeThatHoldsNothing();
+        holdUpAnUpgradeFor(spare);
+        world.runFor(10 * SECOND);
+        Machine full = ofTheDecider ? a : b;
+        spare.start();
+        // Any earlier, and its log could not note that it has met the last member.
+        world.runUntil(() -> !problemOn(a).contains("to run this release"), MINUTE);
+        full.drive().disk().setCapacity(0);
+
+        world.runFor(30 * SECOND);
+        assertThat(problemOn(full)).contains("waits for room on the disk of " + full.address());
+        assertThat(isEarlierReleases(full)).isTrue();
+        assertThat(isEarlierReleases(c)).isFalse(); // The next member decides, if the first cannot.
+
+        full.drive().disk().setCapacity(1L << 40);
+        untilCommitted();
+        assertReturns(send(GET), 5);
     }
 
     @Test
