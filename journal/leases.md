@@ -11,7 +11,7 @@ nodes and the command line this added 2440 lines and deleted 1742. It adds more 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | What names a lease? | 16 bytes that the client passes as an argument | The call's identity. A client learns that only once it is connected, and objects would have to read headers. |
-| What if a release overtakes its request? | Nothing: the request expires in ten seconds | A tombstone needs room, and a release must need none. |
+| What if a release overtakes its request? | Its client ends the wait and releases again. If it has died, the request expires in ten seconds. | A tombstone needs room, and a release must need none. |
 | What does a request's record hold? | The lease's number. A copy asks the object for the rest. | The whole result. Dead waiters expire in turn, so an item visits each, and 6,000 of them would keep 6,000 copies for two minutes. |
 | How does a named take keep its lease out of the fingerprint? | `confirm-take`, whose arguments do not count | A field in the header would be in every numbered call's parser. |
 | One class for old and new logs? | Two. The first new entry converts the objects. | A new queue starts its numbers above those of deleted objects, and an old snapshot lacks that figure, so replicas would differ. |

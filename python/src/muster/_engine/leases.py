@@ -198,10 +198,11 @@ class Leasing(Debtor):
                 lease.is_released |= release.result is not None and not release.result.status
                 if release.result and release.result.status is Status.EXPIRED and self.is_before(limit):
                     break  # It may not have run, and does no harm if it runs twice.
-                if (release.result and (lease.request.result or self.procedures.is_closing)) or not self.is_before(
-                    limit
-                ):
+                may_be_granted = lease.request in self.calls and not (lease.is_released and self.procedures.is_closing)
+                if (release.result and not may_be_granted) or not self.is_before(limit):
                     return
+                if release.result and not lease.is_released:
+                    self.procedures.calls.end_wait(lease.request)
                 yield
 
     def check_arguments(self) -> None:
