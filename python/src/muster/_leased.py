@@ -6,7 +6,6 @@ import os
 import sys
 import weakref
 from collections.abc import Coroutine, Generator
-from contextlib import suppress
 from functools import partial, wraps
 from types import CoroutineType, FrameType
 
@@ -89,9 +88,13 @@ class Delivery:
         return self.value
 
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
-        if self._is_own():
-            with suppress(*([] if error is None else [MusterError])):
+        """Nothing may run after its confirm, or a signal there would pass for one that gave the confirm up."""
+        try:
+            if self._is_own():
                 self._end(error)
+        except MusterError:
+            if error is None:
+                raise
 
     async def __aenter__(self) -> Any:
         if self._blocks:
@@ -99,9 +102,12 @@ class Delivery:
         return self.value
 
     async def __aexit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
-        if self._is_own():
-            with suppress(*([] if error is None else [MusterError])):
+        try:
+            if self._is_own():
                 await self._end(error)
+        except MusterError:
+            if error is None:
+                raise
 
     if not TYPE_CHECKING:
         __exit__, __aexit__ = _WatchedExit(__exit__), _WatchedExit(__aexit__)

@@ -36,6 +36,7 @@ class Holder(Protocol):
 
     def renewal(self) -> Request[Any] | None: ...
     def holds_tasks(self) -> bool: ...
+    def is_left(self) -> bool: ...
 
 
 class _Round:
@@ -142,7 +143,9 @@ class Renewals:
         self._own = own
         self._spare_for = spare_for
         self._cover = Cover(own)
-        self._changed = threading.Condition()
+        #: It is entered directly, since a signal could stop the condition's exit before that lets go of it.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._due: dict[Holder, float] = {}
         #: None while there is no thread.
         self._wakes_at: float | None = None
@@ -151,7 +154,7 @@ class Renewals:
         """Comes before its first claim."""
         if holder.period < RENEW_EVERY:
             await_standby()
-        with self._changed:
+        with self._lock:
             due = self._due[holder] = monotonic() + holder.period
             if self._wakes_at is None:
                 threading.Thread(target=self._run, name="muster-leases", daemon=True).start()
@@ -164,7 +167,7 @@ class Renewals:
         self._cover.add(holder, renewal, holder.period, monotonic() + holder.period)
 
     def discard(self, holder: Holder) -> None:
-        with self._changed:
+        with self._lock:
             self._due.pop(holder, None)
 
     def _run(self) -> None:
@@ -184,7 +187,9 @@ class Renewals:
         renewals: dict[Holder, Request[Any]] = {}
         for holder in holders:
             with _reporting_errors():
-                if (renewal := holder.renewal()) is not None:
+                if holder.is_left():
+                    self.discard(holder)
+                elif (renewal := holder.renewal()) is not None:
                     renewals[holder] = renewal
         self._cover.keep_only(self._is_renewed)
         courier.send(list(renewals.values()))
@@ -194,14 +199,14 @@ class Renewals:
             holder.pace.note(renewal, ended - began)
             if rest := holder.pace.rest():
                 due = ended + rest
-                with self._changed:
+                with self._lock:
                     if holder in self._due:
                         self._due[holder] = due
             if renewal.value:
                 self._cover.postpone(holder, due)
 
     def _await_due(self) -> list[Holder] | None:
-        with self._changed:
+        with self._lock:
             # A copy, because the collector can close a loop, on this thread too.
             self._wakes_at = min(self._due.copy().values(), default=None)
             if self._wakes_at is None:

@@ -7,7 +7,6 @@ import threading
 from collections.abc import Generator
 from contextlib import suppress
 
-from ._engine.keys import TASKS_DONE, TASKS_FAILED
 from ._engine.request import Request
 from ._errors import DidNotHappenError, MisuseError, MusterError, Status
 from ._task import FORM, Task
@@ -35,13 +34,16 @@ class Loop:
         self._session = session
         self._pid = os.getpid()
         self._renewals = session.renewals()
-        self._renewals.add(worker)
         self._program = session.driver().engine.tracker.program
-        if self._program is not None:
-            self._program.loops.add(worker)
         self._lock = threading.Lock()
         self._current: Task | None = None
         self._lost_write: str | None = None
+
+    def open(self) -> None:
+        """Only inside the worker's span, so that all can tell if it is left without being closed."""
+        self._renewals.add(self.worker)
+        if self._program is not None:
+            self._program.loops.add(self.worker)
 
     def next(self) -> Generator[Request[Any], Any, Task | None]:
         """Returns None when all tasks are done, or the worker has left."""
@@ -117,8 +119,7 @@ class Loop:
     def resume_program(self) -> None:
         """Puts a named client's calls in program order again."""
         if self._program is not None:
-            ending = TASKS_DONE if self.worker.all_done else TASKS_FAILED if self.worker.has_failed else None
-            self._program.end_loop(self.worker, self.worker.name, ending)
+            self._program.end_loop(self.worker)
 
     def lost_write(self, reason: str) -> None:
         """The task counts without that write, and an error in a pool's thread or a child is easily overlooked."""

@@ -6,9 +6,10 @@ import os
 from array import array
 from collections.abc import Generator
 from contextlib import suppress
+from io import BytesIO
 
 from ._engine.effect import effect_of
-from ._engine.keys import digest_of
+from ._engine.keys import TASKS_DONE, TASKS_FAILED, digest_of
 from ._engine.request import Kind, Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status, without_secrets
 from ._pace import Pace
@@ -61,6 +62,8 @@ class Worker:
         self.final_read: tuple[str, ...] = ()
         self.final_value: list[Any] | None = None
         self.name = name
+        #: Its loop runs in a `with` block over this. A signal can cut a `finally` short, but not an exit written in C.
+        self.span = BytesIO()
         self._terms = terms
         self._count_and_job = (terms.count_of_tasks, *(() if terms.job is None else (digest_of(b"\3", terms.job),)))
         self._renewal: Request[Any] | None = None
@@ -151,6 +154,12 @@ class Worker:
         """Gives back the tasks that it has not begun to end."""
         held, self._held = self._held, ()
         return self._about_lease("release") if held else None
+
+    def is_left(self) -> bool:
+        return self.span.closed
+
+    def ending(self) -> bytes | None:
+        return TASKS_DONE if self.all_done else TASKS_FAILED if self.has_failed else None
 
     def holds_tasks(self) -> bool:
         return bool(self._held or self._ending)

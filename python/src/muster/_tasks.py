@@ -107,58 +107,69 @@ class Tasks(SharedObject[Form]):
 
     def _iterate(self) -> Generator[Task, None, None]:
         loop = self._begin()
-        try:
-            while (task := loop.drive(loop.next())) is not None:
-                yield task
-        finally:
-            loop.drive(loop.close())
+        with loop.worker.span:
+            try:
+                loop.open()
+                while (task := loop.drive(loop.next())) is not None:
+                    yield task
+            finally:
+                loop.drive(loop.close())
 
     async def _iterate_async(self, begun: list[Loop]) -> AsyncIterator[Task]:
         loop = self._begin()
         begun.append(loop)
-        try:
-            while (task := await loop.drive_async(loop.next())) is not None:
-                yield task
-        finally:
-            await loop.drive_async(loop.close())
+        with loop.worker.span:
+            try:
+                loop.open()
+                while (task := await loop.drive_async(loop.next())) is not None:
+                    yield task
+            finally:
+                await loop.drive_async(loop.close())
 
     def _run(self, body: Callable[[Task], object], then_get: tuple[str, str] | None) -> Any:
         loop = self._begin(then_get)
-        try:
-            while (task := loop.drive(loop.next())) is not None:
-                loop.enter(task)
-                try:
-                    require_done(body(task))
-                except BaseException as error:
-                    loop.drive(loop.end(task, error))
-                    raise
-                loop.drive(loop.end(task, None, goes_on=True))
-        finally:
-            loop.drive(loop.close())
-        return loop.drive(self._final_value(loop, then_get))
+        with loop.worker.span:
+            try:
+                loop.open()
+                while (task := loop.drive(loop.next())) is not None:
+                    loop.enter(task)
+                    try:
+                        require_done(body(task))
+                    except BaseException as error:
+                        loop.drive(loop.end(task, error))
+                        raise
+                    loop.drive(loop.end(task, None, goes_on=True))
+            finally:
+                loop.drive(loop.close())
+        value, read = self._final_value(loop, then_get)
+        return value if read is None else self._runner.run(read)
 
     async def _run_async(self, body: Callable[[Task], Any], then_get: tuple[str, str] | None) -> Any:
         loop = self._begin(then_get)
-        try:
-            while (task := await loop.drive_async(loop.next())) is not None:
-                loop.enter(task)
-                try:
-                    result = body(task)
-                    require_done(await result if hasattr(result, "__await__") else result)
-                except BaseException as error:
-                    await loop.drive_async(loop.end(task, error))
-                    raise
-                await loop.drive_async(loop.end(task, None, goes_on=True))
-        finally:
-            await loop.drive_async(loop.close())
-        return await loop.drive_async(self._final_value(loop, then_get))
+        with loop.worker.span:
+            try:
+                loop.open()
+                while (task := await loop.drive_async(loop.next())) is not None:
+                    loop.enter(task)
+                    try:
+                        result = body(task)
+                        require_done(await result if hasattr(result, "__await__") else result)
+                    except BaseException as error:
+                        await loop.drive_async(loop.end(task, error))
+                        raise
+                    await loop.drive_async(loop.end(task, None, goes_on=True))
+            finally:
+                await loop.drive_async(loop.close())
+        value, read = self._final_value(loop, then_get)
+        return value if read is None else await self._runner.run(read)
 
-    def _final_value(self, loop: Loop, then_get: tuple[str, str] | None) -> Generator[Request[Any], Any, Any]:
+    def _final_value(self, loop: Loop, then_get: tuple[str, str] | None) -> tuple[Any, Request[Any] | None]:
+        """Or else the read for it. Nothing may run after that, or a signal there would make a repeat read again."""
         if loop.worker.final_value is not None:
-            return loop.worker.final_value[0]
+            return loop.worker.final_value[0], None
         if then_get is None or not loop.worker.all_done:
-            return None
-        return (yield Map(self, "map", then_get[0])._request("read", "get", then_get[1]))
+            return None, None
+        return None, Map(self, "map", then_get[0])._request("read", "get", then_get[1])
 
     def _begin(self, then_get: tuple[str, str] | None = None) -> Loop:
         holder = self._terms.holder or f"{os.uname().nodename}/{os.getpid()}"

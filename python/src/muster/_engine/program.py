@@ -7,7 +7,7 @@ from collections import Counter, OrderedDict
 from itertools import takewhile
 
 from .._errors import MusterError, OutcomeUnknownError, Status
-from .._typing import Any, NamedTuple
+from .._typing import Any, NamedTuple, Protocol
 from .._wire import primitives
 from .._wire.frames import Result
 from . import outcomes
@@ -28,6 +28,14 @@ class LastCheckpoint(NamedTuple):
     serial: int = 0
     #: The digests of the states that it has sent under the next serial. Any one of them may be stored.
     sent_states: frozenset[bytes] = frozenset()
+
+
+class OpenLoop(Protocol):
+    #: That of its set of tasks.
+    name: str
+
+    def ending(self) -> bytes | None: ...
+    def is_left(self) -> bool: ...
 
 
 class Program:
@@ -77,7 +85,7 @@ class Program:
         self.waits: OrderedDict[InLine, None] = OrderedDict()
         #: Open loops over tasks, and items that are received but not confirmed. Each run gets other tasks and items,
         #: so the calls that it makes for them can have no numbers.
-        self.loops: set[object] = set()
+        self.loops: set[OpenLoop] = set()
         self.items: OrderedDict[object, Received] = OrderedDict()
         #: The latest that was received under a number.
         self.numbered_item: object = None
@@ -114,13 +122,18 @@ class Program:
     def numbers_calls(self) -> bool:
         return not (self.items or self.loops)
 
-    def end_loop(self, loop: object, tasks: str, ending: bytes | None) -> None:
+    def end_loop(self, loop: OpenLoop) -> None:
         """Any thread may call this, more than once. An item's confirm must have the keys that its receive had."""
         if loop in self.loops and not self.items:
             self.keys.has_loop = True
-            if ending is not None:
-                self.keys.passed.add(key_of(ending, tasks))
+            if (ending := loop.ending()) is not None:
+                self.keys.passed.add(key_of(ending, loop.name))
         self.loops.discard(loop)
+
+    def end_left_loops(self) -> None:
+        for loop in self.loops.copy():
+            if loop.is_left():
+                self.end_loop(loop)
 
     def go_on_without(self, item: Received) -> None:
         if item.if_unconfirmed is None:

@@ -154,6 +154,7 @@ class RequestTracker:
     def _for_named(self, request: Request[Any], program: Program) -> Procedure:
         effect, options, procedures = request.effect, request.options, self._procedures
         is_step = options.step is not None or options.sequence
+        program.end_left_loops()
         if effect not in ON_LEASE:  # An `async with` lets go of its item just before it ends that.
             program.drop_left_items()
         if request.kind in ("checkpoint", "resume"):
