@@ -9,7 +9,7 @@ import pytest
 from conftest import fails_with
 
 import muster
-from muster import OutcomeUnknownError, Status
+from muster import MusterError, OutcomeUnknownError, Status
 
 
 def in_a_new_process(function, *arguments):
@@ -107,3 +107,108 @@ def test_a_fork_whose_try_has_lost_can_do_other_jobs(run, client):
         outcome = outcomes.get(timeout=60)
         fork.join()
     assert outcome == 1
+
+
+def do_jobs(me, connection):
+    for key, fails in iter(connection.recv, None):
+        try:
+            item = me.step(key).queue("jobs").receive()
+            (me.queue("jobs").release if fails else me.queue("jobs").confirm)(item.lease)
+            connection.send(item.value)
+        except MusterError as error:
+            connection.send(error.status)
+
+
+@contextlib.contextmanager
+def forked_worker(me):
+    forks = multiprocessing.get_context("fork")
+    ours, theirs = forks.Pipe()
+    fork = forks.Process(target=do_jobs, args=(me, theirs))
+    fork.start()
+    theirs.close()
+
+    def do_job(key, fails=False):
+        ours.send((key, fails))
+        return ours.recv()
+
+    try:
+        yield do_job
+    finally:
+        ours.send(None)
+        fork.join()
+
+
+def test_a_fork_learns_of_an_item_that_its_parent_releases_later(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me, forked_worker(me) as do_job:
+        me.queue("jobs").release(me.step("job").queue("jobs").receive().lease)
+        assert do_job("job") in ("x", "y")
+
+        assert me.counter("rounds").add() == 1
+
+
+def test_a_resume_forgives_a_fork_whose_failed_try_was_made_good(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me, forked_worker(me) as one, forked_worker(me) as other:
+        assert [one("job 1"), other("job 1", fails=True), one("job 1")] == ["x", "x", "x"]
+        me.counter("rounds").add()
+        assert other("job 2") is Status.SUPERSEDED
+
+        me.resume()
+        assert other("job 2") == "y"
+
+
+def test_copies_that_a_pool_keeps_from_one_pickle_can_share_a_key(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me:
+        broadcast = pickle.dumps(me)
+        one, other = pickle.loads(broadcast), pickle.loads(broadcast)
+        one.queue("jobs").release(one.step("slot").queue("jobs").receive().lease)
+        with other.step("slot").queue("jobs").receive():
+            pass
+
+        assert one.step("next job").counter("jobs done").add() == 1
+
+
+def count_an_item(job, turn):
+    me = pickle.loads(job)
+    with me.step("slot").queue("jobs").receive() as item:
+        pass
+    me.step(f"count {turn}").counter(item).add()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the original cannot tell which try's result it uses")
+def test_an_item_counts_once_if_its_try_died_and_the_retry_released_it(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me, contextlib.suppress(OutcomeUnknownError):
+        job = pickle.dumps(me)
+        count_an_item(job, 1)
+        retry = pickle.loads(job)
+        retry.queue("jobs").release(retry.step("slot").queue("jobs").receive().lease)
+        me.counter("rounds").add()
+        count_an_item(pickle.dumps(me), 2)
+    assert client.counter("x").get() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="a record does not say which try went on from it")
+def test_a_rerun_can_retry_a_job_that_died_just_after_a_recorded_release(run, client):
+    def release_one(me):
+        me.queue("jobs").release(me.step("slot").queue("jobs").receive().lease)
+
+    def whole_job(me):
+        release_one(me)
+        with me.step("slot").queue("jobs").receive() as item:
+            return item
+
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me:
+        first = whole_job(pickle.loads(pickle.dumps(me)))
+    with muster.Client(namespace=run, name="ada") as me:
+        job = pickle.dumps(me)
+        release_one(pickle.loads(job))
+        assert whole_job(pickle.loads(job)) == first

@@ -34,7 +34,7 @@ def record_unconfirmed_steps(follower: InLine) -> Course[None]:
         yield from _record_own(follower)
     for step, item in (yield from notes.unspent(follower, names, program.spent_attempts, program.job)):
         if not (yield from _record(follower, step, item, is_own=False)):
-            yield from notes.remove(follower, item)
+            yield from notes.dismiss(follower, item)
 
 
 def resume_attempts(resume: InLine, loaded: Counter[int]) -> Course[None]:
@@ -42,11 +42,12 @@ def resume_attempts(resume: InLine, loaded: Counter[int]) -> Course[None]:
     program, notes = resume.program, resume.program.release_notes
     if not notes.may_have_readers():
         return
-    yield from notes.disown_records(resume)
     later = yield from notes.unspent(resume, (yield from notes.names(resume)), loaded)
-    if later or program.unconfirmed_steps or loaded != program.spent_attempts:
+    has_moved = later or program.unconfirmed_steps or loaded != program.spent_attempts
+    if has_moved or (yield from notes.has_dismissed(resume)):
         program.resumes += 1
         yield from notes.add_resume(resume, program.resumes, loaded)
+    yield from notes.disown_records(resume)
     for _, item in later:
         yield from notes.remove(resume, item)
 
