@@ -52,6 +52,9 @@ public final class Floors {
     private long nextGeneration;
     private long nextKey;
 
+    /** A search reads whole segments, of thousands of clients, so it can find far more than a node may ask about at once. */
+    private List<ResultHolder> found = List.of();
+
     Floors(GroupNamespaces namespaces) {
         this.namespaces = namespaces;
     }
@@ -66,6 +69,13 @@ public final class Floors {
 
     /** As {@code StateView.nextHolders}. */
     List<ResultHolder> nextHolders(boolean everywhere, LongPredicate hasQuota) {
+        List<ResultHolder> all = found.isEmpty() ? search(everywhere, hasQuota) : found;
+        int count = Math.min(all.size(), HOLDERS_PER_SEARCH);
+        found = List.copyOf(all.subList(count, all.size()));
+        return all.subList(0, count);
+    }
+
+    private List<ResultHolder> search(boolean everywhere, LongPredicate hasQuota) {
         List<ResultHolder> holders = new ArrayList<>();
         List<Client> clients = new ArrayList<>();
         long work = 0;

@@ -10,6 +10,7 @@ import io.muster.state.Caller;
 import io.muster.state.Replica;
 import io.muster.state.api.ResultHolder;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A result's bytes go once its owner has finished with them, and a copy of its call is then refused. */
@@ -43,6 +44,22 @@ class FreedResultsTest {
             group.send(Caller.named("worker-" + i, 1).call("map", "m", "remove", "k"));
         }
         assertThat(holders()).hasSize(50);
+    }
+
+    /** A node makes a call for each that it is given, all at once. */
+    @Test
+    void aCrowdOfSuchClientsIsSweptAFewAtATime() {
+        for (int i = 1; i <= 1000; i++) {
+            group.send(Caller.generated(99, i).call("map", "m", "set", "k", new byte[2000 + i]));
+            group.send(Caller.named("worker-" + i, 1).call("map", "m", "remove", "k"));
+        }
+        List<List<ResultHolder>> searches =
+                Stream.generate(this::holders).limit(8).toList();
+
+        assertThat(searches).allSatisfy(found -> assertThat(found.size()).isLessThanOrEqualTo(128));
+        assertThat(searches.stream().flatMap(List::stream).map(holder -> new String(holder.name(), UTF_8)))
+                .hasSize(1000)
+                .doesNotHaveDuplicates();
     }
 
     @Test
