@@ -6,6 +6,8 @@
 
 **Cause.** Only `TOO_LARGE`, which is judged against an empty heap, made passes shrink.
 
-**Fix.** So does the refusal of a task's writes for their size beside what the nodes hold, once the run has waited for room. Any other `FULL` still ends the fit.
+**Fix.** So does any `FULL` in a pass, once the run has waited for room. A first fix went by one refusal's wording, and its tester met another, in `x-runs-forest-fills-small-nodes`.
+
+**Cost.** A nearly full cluster can take five such waits to refuse a fit. One that is quite full refuses the job's first write after the second.
 
 **Test.** `test_passes_shrink_if_other_data_leaves_them_no_room` fails without it. It raises the node's refusal itself, since a real one takes three minutes; the case shows it on real nodes.

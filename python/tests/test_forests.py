@@ -161,9 +161,7 @@ def test_passes_shrink_if_other_data_leaves_them_no_room(monkeypatch):
 
     def cramped(trees):
         if trees.plan.pass_bytes > grove.PASS_BYTES // 4:
-            raise muster.DidNotHappenError(
-                muster.Status.FULL, "a node's heap is too short of room for writes of 9 bytes"
-            )
+            raise muster.DidNotHappenError(muster.Status.FULL, "no room")
         return pass_here(trees)
 
     monkeypatch.setattr(levels, "_pass_here", cramped)

@@ -605,6 +605,59 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text).split() == ["1", "20"]
 
 
+LOAD = """
+import importlib.machinery, importlib.util, pathlib
+def load(name, path, **options):
+    spec = importlib.util.spec_from_file_location(name, path, **options)
+    sys.modules[name] = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(sys.modules[name])
+    return sys.modules[name]
+def outcome(run, function):
+    future = run.executor.submit(function)
+    return type(future.exception()).__name__ if future.exception() else future.result()
+"""
+
+
+def test_a_private_copy_does_not_change_a_modules_version(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    text = f"""{LOAD}
+import pricing
+pathlib.Path(pricing.__file__).write_text("def price(): return 20")
+pricing.__spec__.loader.exec_module(importlib.util.module_from_spec(pricing.__spec__))
+with muster.Run(NAME, workers=1) as run:
+    print(outcome(run, pricing.price))
+"""
+    assert program(text) == "ImportError"
+
+
+def test_a_call_may_load_another_file_under_a_borrowed_name(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("PRICE = 1")
+    (tmp_path / "plugin.py").write_text("PRICE = 20")
+    text = f"""{LOAD}
+import pricing
+def borrow():
+    load("pricing", {str(tmp_path / "plugin.py")!r})
+    return sys.modules.pop("pricing").PRICE
+with muster.Run(NAME, workers=1) as run:
+    print(outcome(run, borrow))
+"""
+    assert program(text) == "20"
+
+
+def test_a_loader_may_have_a_get_code_of_its_own(program, tmp_path):
+    text = f"""{LOAD}
+class Loader(importlib.machinery.SourceFileLoader):
+    def get_code(self, fullname):
+        return super().get_code(fullname=fullname)
+path = {str(tmp_path / "pricing.py")!r}
+pathlib.Path(path).write_text("def price(): return 1")
+pricing = load("pricing", path, loader=Loader("pricing", path))
+with muster.Run(NAME, workers=1) as run:
+    print(outcome(run, pricing.price))
+"""
+    assert program(text) == "1"
+
+
 def test_a_lazy_module_has_the_version_that_it_loaded(program, tmp_path):
     (tmp_path / "pricing.py").write_text("PRICE = 1")
     text = """
@@ -622,12 +675,14 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text).split() == ["1", "20", "20"]
 
 
-def test_an_edit_is_noticed_in_a_module_that_put_an_object_in_its_place(program, tmp_path):
+@pytest.mark.parametrize("loading", ["import pricing", "load('pricing', path)"])
+def test_an_edit_is_noticed_in_a_module_that_put_an_object_in_its_place(program, tmp_path, loading):
     source = "import sys\nclass Pricing: PRICE = 1\nsys.modules[__name__] = Pricing()"
     (tmp_path / "pricing.py").write_text(source)
-    text = f"""
-import pathlib, pricing
-pathlib.Path({str(tmp_path / "pricing.py")!r}).write_text({source.replace("1", "20")!r})
+    text = f"""{LOAD}
+path = {str(tmp_path / "pricing.py")!r}
+{loading}
+pathlib.Path(path).write_text({source.replace("1", "20")!r})
 with muster.Run(NAME, workers=1) as run:
     print(type(run.executor.submit(lambda: __import__("pricing").PRICE).exception()).__name__)
 """

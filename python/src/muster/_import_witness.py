@@ -20,8 +20,8 @@ _EXEC_MODULE = getattr(SourceFileLoader.exec_module, "__code__", None)
 
 #: By name, each module's latest import and its file's digest. Reloading gives a module another spec.
 witnessed: dict[str, tuple[ModuleSpec, str | None]] = {}
-#: Is given each module before its code runs, and may raise.
-import_check: ContextVar[Callable[[ModuleSpec], None]] = ContextVar("the check of imports")
+#: Is given each module before its code runs, and whether a path may have chosen it instead of its name. It may raise.
+import_check: ContextVar[Callable[[ModuleSpec, bool], None]] = ContextVar("the check of imports")
 
 
 class _Witness:
@@ -57,31 +57,54 @@ class _Witness:
 
 def _note(spec: ModuleSpec | None) -> None:
     if spec is not None and getattr(spec, "has_location", False) and not is_standard(spec):
-        _check(spec)
+        _check(spec, by_path=False)
         if not installation_of(spec):
             witnessed[spec.name] = spec, digest_on_disk(spec)
 
 
-def _check(spec: ModuleSpec) -> None:
+def _check(spec: ModuleSpec, by_path: bool) -> None:
     if (check := import_check.get(None)) is not None:
-        check(spec)
+        check(spec, by_path)
 
 
-def _get_code(loader: Any, name: str, _plain: Any = SourceFileLoader.get_code) -> Any:
-    """No finder sees a module that is loaded by its path, lazily or once more.
+class _GetCode:
+    """No finder sees a module that is loaded by its path, lazily or once more, but its loader looks `get_code` up.
 
-    Its name may be another's, so its spec keeps the note. Wrapping `exec_module` itself would add a frame to every
-    module's tracebacks and warnings.
+    A wrapper would add a frame to modules' tracebacks and warnings.
     """
-    caller = sys._getframe(1)
-    module = caller.f_locals["module"] if caller.f_code is _EXEC_MODULE else None
+
+    def __get__(self, loader: Any, kind: Any = None, _plain: Any = SourceFileLoader.get_code) -> Any:
+        if (caller := sys._getframe(1)).f_code is _EXEC_MODULE:
+            _note_load(caller.f_locals["module"])
+        return _plain.__get__(loader, kind)
+
+
+def _note_load(module: object) -> None:
     spec = spec_of(module)
-    if spec is not None and not is_standard(spec):
-        if not installation_of(spec):
-            spec._muster_digest = digest_on_disk(spec)  # type: ignore[attr-defined]
+    if spec is not None and _is_own(spec):
+        loads, digest = _loads_of(spec), digest_on_disk(spec)
+        loads[id(module)] = digest
         if sys.modules.get(spec.name) is module:
-            _check(spec)
-    return _plain(loader, name)
+            loads[None] = digest
+            witnessed[spec.name] = spec, digest
+            _check(spec, by_path=True)
+
+
+def _create_module(loader: Any, spec: Any, _plain: Any = SourceFileLoader.create_module) -> Any:
+    """For loaders that have a `get_code` of their own."""
+    if _is_own(spec) and not _loads_of(spec):
+        _loads_of(spec)[None] = digest_on_disk(spec)
+    return _plain(loader, spec)
+
+
+def _loads_of(spec: ModuleSpec) -> dict[int | None, str | None]:
+    """Digests by the ids of the modules that were run from it. Under None is that for any other object of its name."""
+    loads: dict[int | None, str | None] = vars(spec).setdefault("_muster_loads", {})
+    return loads
+
+
+def _is_own(spec: ModuleSpec) -> bool:
+    return not is_standard(spec) and not installation_of(spec)
 
 
 def spec_of(module: object) -> ModuleSpec | None:
@@ -94,7 +117,8 @@ def spec_of(module: object) -> ModuleSpec | None:
 
 
 def digest_when_loaded(spec: ModuleSpec) -> str | None:
-    return getattr(spec, "_muster_digest", None)
+    loads: dict[int | None, str | None] = getattr(spec, "_muster_loads", {})
+    return loads.get(id(sys.modules.get(spec.name))) or loads.get(None)
 
 
 def digest_on_disk(spec: Any) -> str | None:
@@ -116,7 +140,8 @@ def is_standard(spec: ModuleSpec) -> bool:
 
 _witness = _Witness()
 sys.meta_path.insert(0, _witness)
-SourceFileLoader.get_code = _get_code  # type: ignore[method-assign, assignment]
+SourceFileLoader.get_code = _GetCode()  # type: ignore[method-assign, assignment]
+SourceFileLoader.create_module = _create_module  # type: ignore[method-assign, assignment]
 os.register_at_fork(after_in_child=_witness._searches.clear)
 for _name in "muster", "muster._typing", __name__:  # They have only just been read.
     _note(sys.modules[_name].__spec__)

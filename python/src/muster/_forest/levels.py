@@ -64,8 +64,9 @@ class Levels:
         """The nodes' heaps bound a task's writes, which only a refusal tells. Smaller passes give the same trees."""
         plan = Plan("", self._recipe, self._binning, shards, grove.PASS_BYTES)
         while plan.recipe.seeds:
+            job = None if self._crew.run is None else _Job(self._crew.run, plan)  # Fails if the cluster is quite full.
             try:
-                for sapling in self._grow(plan, on_pass):
+                for sapling in self._grow(plan, job, on_pass):
                     plan = plan._replace(recipe=plan.recipe._replace(seeds=plan.recipe.seeds[1:]))
                     yield sapling
             except MusterError as error:
@@ -73,9 +74,8 @@ class Levels:
                     raise
                 plan = plan._replace(pass_bytes=plan.pass_bytes // 2)
 
-    def _grow(self, whole: Plan, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
-        run, seeds = self._crew.run, whole.recipe.seeds
-        job = None if run is None else _Job(run, whole)
+    def _grow(self, whole: Plan, job: _Job | None, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+        seeds = whole.recipe.seeds
         together = min(_TREES_TOGETHER, whole.nodes_per_pass)
         for first in range(0, len(seeds), together):
             recipe = self._recipe._replace(seeds=seeds[first : first + together])
@@ -92,9 +92,8 @@ class Levels:
 
 def _is_of_too_large_task(error: MusterError) -> bool:
     """Its worker is told so. The others only learn why the set was aborted."""
-    if error.status is Status.FULL:  # Only beside what the nodes hold, which the worker has waited in vain to be freed.
-        return "too short of room for writes" in error.message
-    return error.status is Status.TOO_LARGE or (error.status is Status.ABORTED and " is too large: " in error.message)
+    is_aborted_for_that = error.status is Status.ABORTED and " is too large: " in error.message
+    return error.status in (Status.TOO_LARGE, Status.FULL) or is_aborted_for_that
 
 
 def _pass_here(trees: Grove) -> dict[str, Any]:

@@ -101,7 +101,8 @@ def _opened(url: str, compression: str | None) -> Iterator[Any]:
         elif compression == "zstd":  # fsspec's reader ends quietly at a cut.
             yield pyarrow.CompressedInputStream(file, compression)
         elif compression in _DECOMPRESSORS:
-            yield io.BytesIO(b"".join(_streams_in(file, _DECOMPRESSORS[compression])))
+            whole = io.BytesIO(file.read())  # A server may not allow reads of parts.
+            yield io.BytesIO(b"".join(_streams_in(whole, _DECOMPRESSORS[compression])))
         else:
             yield fsspec.compression.compr[compression](file, mode="rb")
 

@@ -39,7 +39,10 @@ class ImportGuard:
         if error is not None and uncaught is not None:
             raise other_version_error(uncaught.name, self._drivers).with_traceback(error.__traceback__) from None
 
-    def _check(self, spec: ModuleSpec) -> None:
+    def _check(self, spec: ModuleSpec, by_path: bool) -> None:
+        wanted = self._drivers.modules.get(spec.name)
+        if by_path and (wanted is None or wanted.path != spec.origin):  # Another file may only borrow the name.
+            return
         if not self._has_ended and self._drivers.differs_from_file(spec):
             if os.getpid() != self._worker:  # A pool would wait for ever for a child that had ended.
                 raise other_version_error(spec.name, self._drivers)
