@@ -114,8 +114,11 @@ class Checkpoint(_OnCheckpoint):
         program = self.program
         has_room = yield from _has_room_for(record_unconfirmed_steps(self))
         passed_steps = {} if has_room else dict(program.unconfirmed_steps)
+        for passed in passed_steps.values():
+            passed.check_passable()
         if (item := program.unconfirmed) is None or (yield from _has_room_for(RecordOfItem(self, item).work())):
             return passed_steps, program.next
+        item.check_passable()
         return passed_steps, item.number + 1
 
     def _check_eras(self) -> Course[None]:

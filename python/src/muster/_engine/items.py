@@ -44,6 +44,8 @@ class Unconfirmed:
     was_lost = False
     #: The name of the release note that tells the client's forks and copies of it.
     note: str | None = None
+    #: What its confirm found recorded in its place.
+    found: Result | None = None
 
     def __init__(self, number: int, keys: Keys | None, lease: int, operation: bytes, try_id: str) -> None:
         #: For a step, the attempts that its key had spent before.
@@ -89,6 +91,11 @@ class Unconfirmed:
         if self.rival_in(recorded) is not None:
             raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, _ANOTHER_ITEM))
         return recorded.status in (Status.OK, Status.WRONG_TYPE)  # After that the queue's name has another use.
+
+    def check_passable(self) -> None:
+        """With no room to record it, a run must still not pass what it has seen of a twin's."""
+        if self.found is not None:
+            self.is_settled_by(self.found)
 
     def rival_in(self, recorded: Result) -> list[Any] | None:
         """The record, if it holds another item or answer, or a confirm. It is empty if there was no item."""

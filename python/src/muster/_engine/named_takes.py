@@ -250,6 +250,8 @@ class _NamedConfirm(Recorded, Debtor):
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
             self._is_lost = True
+            if self._received.if_unconfirmed is not None:
+                self._received.if_unconfirmed.found = result
             raise RequestFailedError(DidNotHappenError(*_TWINS_ITEM))
         if not result.status and Unconfirmed.is_record(result.value):
             result = _NOT_CONFIRMED_BEFORE
