@@ -34,7 +34,7 @@ public final class TaskCalls {
     private TaskCalls() {}
 
     public static byte[] digestOf(String job) {
-        return TurnCalls.digest(3, job);
+        return TurnCalls.digest(3, Values.utf8(job));
     }
 
     /** The COUNT of a grant carries 32 bits of the digest above the number of tasks. A set from before version 6 knows no more. */

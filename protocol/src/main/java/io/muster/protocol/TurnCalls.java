@@ -57,13 +57,13 @@ public final class TurnCalls {
     }
 
     static long key(int kind, String name) {
-        return LittleEndian.getLong(digest(kind, name), 0);
+        return LittleEndian.getLong(digest(kind, name.getBytes(UTF_8)), 0);
     }
 
-    static byte[] digest(int kind, String name) {
+    static byte[] digest(int kind, byte[] name) {
         MessageDigest digest = sha256();
         digest.update((byte) kind);
-        return digest.digest(name.getBytes(UTF_8));
+        return digest.digest(name);
     }
 
     /** Tells a checkpoint's state from others. */

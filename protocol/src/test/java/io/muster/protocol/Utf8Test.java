@@ -2,11 +2,19 @@ package io.muster.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class Utf8Test {
+    @Test
+    void aJobThatIsNotUnicodeIsRefusedRatherThanTakenForAnother() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> TaskCalls.digestOf("seed=" + (char) 0xd800))
+                .withMessageContaining("surrogate");
+    }
+
     @Test
     void aCharacterMayStartAnywhereButMustBeWhole() {
         for (String before : List.of("x", "é".repeat(4090))) {
