@@ -15,3 +15,9 @@ For that reason a view whose comparator no field begins with, or that lies insid
 **Cost.** The state holds the two fields' names once more. The copy is sorted like any other field, so a call that changes what sorts its items must make it anew.
 
 **Test.** `LikePlainObjectTest.aViewOfAFieldWithAComparatorKeepsIt` and `aViewKeepsItsItemsWhenANewVersionTakesItsComparatorAway`.
+
+**A second find.** The same tester's `x-state-views-of-sorted-fields-fail` showed that `keySet()`, `descendingSet()`, `descendingMap()` and a `PriorityQueue` made from a set were still refused, as a field lent its order only
+to its own kind and direction. It now lends it to every kind, both ways, and the state names which. The last four rows of `aViewOfAFieldWithAComparatorKeepsIt` test that.
+
+**Still open.** A view comes back as a copy, so a later call that takes an item out of the original and changes what sorts it fails for the copy. A fix must store the view as a view, which fields do not do for any container.
+That and the two refusals above share a row in the README, and each has a test that is expected to fail.

@@ -4,6 +4,7 @@ import io.muster.client.types.Order;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +20,7 @@ final class Outline {
     private static final double DOUBLE_ROUNDING = 1e-11;
     private static final double FLOAT_ROUNDING = 1e-4;
     private static final double SMALL_STEP = 1e-3;
+    private static final double COLLAPSE = 0.1;
 
     /** The fractions in one container. Each holds the error of their sum, even if it should be zero. */
     private record Neighbours(double largest, int count) {
@@ -48,6 +50,15 @@ final class Outline {
         return isWithin(SMALL_STEP, other);
     }
 
+    /** The places of the fractions that lose most of their size. Beside a larger one, that soon looks like rounding. */
+    BitSet collapsingIn(Outline later) {
+        BitSet places = new BitSet();
+        for (int i = 0; i < Math.min(fractions.size(), later.fractions.size()); i++) {
+            places.set(i, Math.abs(later.fractions.get(i).value) < COLLAPSE * Math.abs(fractions.get(i).value));
+        }
+        return places;
+    }
+
     private boolean isWithin(double step, Outline other) {
         if (rest != other.rest || fractions.size() != other.fractions.size()) {
             return false;
@@ -71,12 +82,14 @@ final class Outline {
     /** Collects its fractions, and returns the hash of the rest. */
     private long take(@Nullable Object value, Neighbours neighbours) throws IllegalAccessException {
         if (isFraction(value) && value instanceof Number number) {
+            // Each addition is off by up to half a unit of the sum so far, which is half of the whole on average.
+            double units = neighbours.count / 4.0;
             fractions.add(new Fraction(
                     number.doubleValue(),
                     Math.max(neighbours.largest, sizeOf(value)),
                     value instanceof Float
-                            ? Math.max(FLOAT_ROUNDING, neighbours.count * Math.ulp(1f))
-                            : Math.max(DOUBLE_ROUNDING, neighbours.count * Math.ulp(1d))));
+                            ? Math.max(FLOAT_ROUNDING, units * Math.ulp(1f))
+                            : Math.max(DOUBLE_ROUNDING, units * Math.ulp(1d))));
             return 1;
         } else if (value instanceof Map<?, ?> map) {
             return takeAll(map.entrySet(), Neighbours.of(map.values()), false);

@@ -10,6 +10,7 @@ import io.muster.protocol.Values;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -54,7 +55,7 @@ final class StoredFields implements Conversion.Past {
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
 
-    /** After a field's name, it names the field whose initial comparator it has, as a view or a copy of that field does. */
+    /** After a field's name, it names the order that it has borrowed, as a view or a copy of a sorted field does. */
     private static final String SORTED_LIKE = " sorted like";
 
     /** After a field's name, it holds the {@link Boxes} of the value before it. */
@@ -285,9 +286,9 @@ final class StoredFields implements Conversion.Past {
 
         /** A later version may have no such order, or declare a type that cannot have it. */
         private @Nullable Order borrowedOrder(Field field, Map<String, @Nullable Object> values) {
-            StoredField lender =
-                    values.get(field.getName() + SORTED_LIKE) instanceof String name ? fields.get(name) : null;
-            Order order = lender == null ? null : initialOrders.get(lender.field);
+            Order order = values.get(field.getName() + SORTED_LIKE) instanceof String name
+                    ? ordersToLend().get(name)
+                    : null;
             Object value = values.get(field.getName());
             return order != null && value != null && order.fits(field.getType()) ? order : null;
         }
@@ -372,9 +373,9 @@ final class StoredFields implements Conversion.Past {
                 if (isReordered(stored.field)) {
                     Values.write(out.bool(true).text(name + REORDERED), true);
                 }
-                Field lender = lenderTo(stored.field);
-                if (lender != null) {
-                    Values.write(out.bool(true).text(name + SORTED_LIKE), lender.getName());
+                String borrowed = nameOfBorrowedOrder(stored.field);
+                if (borrowed != null) {
+                    Values.write(out.bool(true).text(name + SORTED_LIKE), borrowed);
                 }
             }
             out.bool(false);
@@ -412,6 +413,7 @@ final class StoredFields implements Conversion.Past {
         private Set<Field> unsettledOf(Set<Field> remade, Trial trial) throws ReflectiveOperationException {
             Set<Field> unsettled = new LinkedHashSet<>(remade);
             Set<Field> settling = new HashSet<>(remade);
+            Map<Field, BitSet> alwaysCollapsing = new HashMap<>();
             Instance last = this;
             for (int step = 0; step < MAX_SETTLING_STEPS && !settling.isEmpty(); step++) {
                 Meter.current().beginTrial(); // The time that comparing has taken is not the accessors'.
@@ -427,7 +429,10 @@ final class StoredFields implements Conversion.Past {
                 for (Field field : List.copyOf(settling)) {
                     Outline before = new Outline(field.get(last.object));
                     Outline after = new Outline(field.get(next.object));
-                    if (before.differsOnlyByRoundingFrom(after)) {
+                    BitSet collapsing = before.collapsingIn(after);
+                    collapsing.and(alwaysCollapsing.getOrDefault(field, collapsing));
+                    alwaysCollapsing.put(field, collapsing);
+                    if (collapsing.isEmpty() && before.differsOnlyByRoundingFrom(after)) {
                         unsettled.remove(field);
                     }
                     if (!unsettled.contains(field) || !before.differsLittleFrom(after)) {
@@ -474,14 +479,28 @@ final class StoredFields implements Conversion.Past {
         private @Nullable Object toStore(Field field) throws IllegalAccessException {
             Object value = field.get(object);
             Order initial = initialOrders.get(field);
-            if (value == null || ((initial == null || !initial.equals(Order.of(value))) && lenderTo(field) == null)) {
+            if (value == null
+                    || ((initial == null || !initial.equals(Order.of(value))) && nameOfBorrowedOrder(field) == null)) {
                 return value;
             }
             return value instanceof Map<?, ?> map ? new LinkedHashMap<>(map) : new ArrayList<>((Collection<?>) value);
         }
 
-        /** The other field whose initial value has this one's comparator, if only code can give that. */
-        private @Nullable Field lenderTo(Field field) throws IllegalAccessException {
+        /** By name, each initial comparator in each kind of container and both directions, as in a map's descending keys. */
+        private Map<String, Order> ordersToLend() {
+            Map<String, Order> orders = new TreeMap<>();
+            initialOrders.forEach((field, order) -> {
+                for (Order.Kind kind : Order.Kind.values()) {
+                    String name = field.getName() + " " + kind;
+                    orders.put(name, new Order(kind, order.comparator()));
+                    orders.put(name + " reversed", new Order(kind, Collections.reverseOrder(order.comparator())));
+                }
+            });
+            return orders;
+        }
+
+        /** Null unless only code can give its order, and some field's initial value lends it. */
+        private @Nullable String nameOfBorrowedOrder(Field field) throws IllegalAccessException {
             Order order = Order.of(field.get(object));
             if (order == null
                     || order.hasName()
@@ -489,9 +508,9 @@ final class StoredFields implements Conversion.Past {
                     || order.equals(initialOrders.get(field))) {
                 return null;
             }
-            return fields.values().stream()
-                    .map(StoredField::field)
-                    .filter(other -> order.equals(initialOrders.get(other)))
+            return ordersToLend().entrySet().stream()
+                    .filter(lent -> order.equals(lent.getValue()))
+                    .map(Map.Entry::getKey)
                     .findFirst()
                     .orElse(null);
         }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployed object answers as the same class does as a plain object, or else refuses the call and changes nothing. */
 class LikePlainObjectTest {
@@ -142,6 +143,10 @@ class LikePlainObjectTest {
     Collection<Long> a; Map<Long, Long> m = new TreeMap<>(); Set<Long> all = new TreeSet<>(Comparator.comparing(m::get)); | String was = "" + a; m.put(n, -n); all.add(n); a = Collections.unmodifiableCollection(all); return was + a.contains(0L);
     Queue<Long> all = new PriorityQueue<>(Comparator.comparing(x -> -x)); Collection<Long> f; | String was = "" + f; all.add(n); f = Collections.unmodifiableCollection(all); return was;
     Map<Long, Long> all = new TreeMap<>(Comparator.comparing(x -> -x)), f; | String was = "" + f; all.put(n, n); f = Collections.unmodifiableMap(all); return was;
+    Map<String, Long> all = new TreeMap<>(String.CASE_INSENSITIVE_ORDER); Collection<String> f = List.of(); | String was = f + " " + f.contains("X1"); all.put("x" + n, n); f = Collections.unmodifiableCollection(all.keySet()); return was;
+    Set<Long> all = new TreeSet<>(Comparator.comparing(x -> -x)); Set<Long> f; | String was = "" + f; all.add(n); f = ((TreeSet<Long>) all).descendingSet(); return was;
+    Map<Long, Long> all = new TreeMap<>(Comparator.<Long, Long>comparing(x -> -x).reversed()); Map<Long, Long> f; | String was = "" + f; all.put(n, n); f = ((TreeMap<Long, Long>) all).descendingMap(); return was;
+    Set<Long> all = new TreeSet<>(Comparator.comparing(x -> -x)); Queue<Long> f = new ArrayDeque<>(); | f.add(n + 9); String was = "" + f.peek(); all.add(n); f = new PriorityQueue<>((SortedSet<Long>) all); return was;
     """)
     void aViewOfAFieldWithAComparatorKeepsIt(String fields, String body) throws Exception {
         assertThat(refusalsOf(fields, body)).isEmpty();
@@ -184,6 +189,10 @@ class LikePlainObjectTest {
     record R(Map<String, Double> a) { R { a.replaceAll((k, x) -> x * 2); } } R f; | new R(new HashMap<>(Map.of("a", 1.0)))
     record M(long c) {} record R(M m) { R { m = new M(m.c * 100); } } Map<Long, R> f; | Map.of(1L, new R(new M(1)))
     record R(boolean on) { R { on = !on; } } List<R> f; | List.of(new R(true))
+    record R(double loss, double seconds) { R { seconds /= 1e9; } } R f; | new R(1, 1.5e9)
+    record R(double weight, double joules) { R { joules *= 1.602e-19; } } R f; | new R(1, 5)
+    record R(float[] a) { R { a[1] /= 1e6f; } } R f; | new R(new float[] {1, -5})
+    record R(float[] a) { R { for (int i = 0; i < a.length; i++) a[i] *= 0.99f; } } R f; static float[] ones() { float[] a = new float[100_000]; Arrays.fill(a, 1); return a; } | new R(ones())
     """)
     void aRecordThatWouldChangeAtEveryCallIsRefused(String fields, String value) throws Exception {
         assertThat(refusalsOf(fields, "if (n == 2) f = " + value + "; return \"\" + (f == null);"))
@@ -213,6 +222,73 @@ class LikePlainObjectTest {
             """.formatted(components, constructor);
         String body = "Random r = new Random(n); f.clear(); for (int k = 0; k < 50; k++) f.add(new R(%s)); return \"\";"
                 .formatted(arguments);
+        assertThat(refusalsOf(fields, body)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("so small a step is taken for rounding")
+    void aRecordThatCreepsIsRefused() throws Exception {
+        String fields = "record R(float[] a) { R { a[0] *= 0.99999f; } } R f;";
+        assertThat(refusalsOf(fields, "if (n == 2) f = new R(new float[] {1}); return \"\";"))
+                .hasSize(1);
+    }
+
+    /** The first class writes what release 0.5.0 wrote for the second. */
+    @Test
+    @ExpectedToFail("its constructor runs at every call, and refusing them all would lock the object")
+    void aScalingRecordThatAReleaseStoredStaysAsItIs() throws IOException {
+        String rest = "public long poke(long n) { return f.cents(); }";
+        TypeJar writer = new TypeJar(Jars.probe(scratch, "record R(long cents) {} R f = new R(1);" + rest));
+        TypeJar reader = new TypeJar(Jars.probe(scratch, "record R(long cents) { R { cents *= 100; } } R f;" + rest));
+        Program.Run first = poke(reader, poke(writer, Program.BLANK, 0).state(), 0);
+        assertThat(poke(reader, first.state(), 0).result()).isEqualTo(first.result());
+    }
+
+    @Test
+    @ExpectedToFail("0.58 becomes 0.57 and then 0.56, as if it would go on for ever")
+    void aRecordThatCutsOffDigitsIsKept() throws Exception {
+        String fields = "record R(double x) { R { x = Math.floor(x * 100) / 100; } } R f;";
+        assertThat(refusalsOf(fields, "f = new R(0.585); return \"\";")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("a large component's rounding is no excuse, or a time would hide its neighbour's change")
+    void aRecordThatCentresLargeComponentsIsKept() throws Exception {
+        String fields = """
+            record R(double a, double b, double c) { R { double m = (a + b + c) / 3; a -= m; b -= m; c -= m; } }
+            List<R> f = new ArrayList<>();
+            """;
+        String body = "for (int k = 1; k < 50; k++) f.add(new R(k * 1e5 / 3, 1e7 / 7, k * 5e4 / 3 + 5e6 / 7 + 0.1));";
+        assertThat(refusalsOf(fields, body + "return \"\";")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("no field's initial value lends its comparator")
+    void aViewOfASetThatAMethodSortedIsKept() throws Exception {
+        String body = "f = Collections.unmodifiableCollection(new TreeSet<Long>(Comparator.comparing(x -> -x)));";
+        assertThat(refusalsOf("Collection<Long> f;", body + "return \"\";")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("only a field can borrow a comparator")
+    void aViewInsideAContainerIsKept() throws Exception {
+        String fields = "Set<Long> all = new TreeSet<>(Comparator.comparing(x -> -x)); List<Collection<Long>> f;";
+        assertThat(refusalsOf(fields, "f = List.of(Collections.unmodifiableCollection(all)); return \"\";"))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("the view comes back as a sorted copy, which still holds the item")
+    void anItemCanBeDroppedFromASetThatHasAView() throws Exception {
+        String fields = """
+            Map<Long, Long> m = new TreeMap<>(); Collection<Long> f;
+            Set<Long> all = new TreeSet<>(Comparator.comparing(m::get));
+            """;
+        String body = """
+            if (n < 3) { m.put(n, -n); all.add(n); f = Collections.unmodifiableCollection(all); }
+            else { all.remove(n - 3); m.remove(n - 3); }
+            return "";
+            """;
         assertThat(refusalsOf(fields, body)).isEmpty();
     }
 
