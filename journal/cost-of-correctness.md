@@ -26,6 +26,18 @@ do not show what the log's padding costs, which only the second build has.
 
 The one quiet pair is level, apart from a round's p99, which is now higher in all nine pairs.
 
+## At the end of the round
+
+| | 31de2fe4 | d8722907 | 31de2fe4 | d96e6034 |
+|---|---|---|---|---|
+| `round`, median | 56, 62, 68 | 63, 66, 69 | 54, 51, 55 | 51, 51, 50 |
+| Its p99 | 89, 104, 103 | 117, 138, 132 | 85, 77, 88 | 101, 112, 105 |
+| `mix`, median | 8.0, 14.5, 26.8 | 18.4, 20.7, 22.3 | 7.7, 5.1, 5.5 | 6.1, 5.9, 6.1 |
+| Its p99 | 31, 47, 66 | 58, 59, 61 | 29, 12, 14 | 17, 16, 16 |
+| Waiting | 6, 47, 142 | 95, 99, 90 | 11, 1, 1 | 3, 2, 1 |
+
+The last two columns had a quiet host, and are the manual's. A round's median is level and its p99 about a quarter higher, which is still not traced. `mix` is about a tenth slower.
+
 ## A forest by levels
 
 The forest and method are those of [Performance](../docs/performance.md#forests), on a quiet host. Figures are seconds, and each cluster grew the forest twice.
