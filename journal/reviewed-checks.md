@@ -184,3 +184,25 @@ had not allowed that, which failed seeds 1100006323 and 1100008425 at ace5b33df.
 
 The check of a slow close gave one false alarm, in seed 1200014478 at 4a477bcc2. That close ran to its deadline, but the simulator took the end of
 its spare connection for the client's own. `SimulatedClient` now tells the two apart, and the seed passes there with that change.
+
+## The last changes before 0.6.0
+
+Every change to a test or checker after d87229072, up to e61efda86, was read by someone who had not written it. No simulator excuse, seed or limit changed.
+
+| Check | Was the old one wrong? | Verdict |
+|---|---|---|
+| `WorkerProcesses`, on `NOT_SENT` (8b50a241c) | Yes. A deadline passes in a frozen process. | **Too wide, and now narrowed.** One long freeze excused any later `NOT_SENT` of that run. The error must now be the deadline's, and the run must end within 30 s of its thaw. Two runs were planted whose node never answered. The one frozen inside its call was excused, and the one frozen before it failed the check. |
+| `TaskSetTest`, on a lost open task (c11832b59) | Yes. Its false was the bug. | Naming two tasks tells as much. Two checks were missing and are added: a done task gives false, and so does another worker's open task in a log of version 5. |
+| `StagingTest`, on an overfull node (untouched) | No | **Weaker, and now repaired.** Since c11832b59 its renewal gave true even with no lease. It names two tasks now. |
+| `PausedLeasesTest` (c11832b59) | No | It is stricter, since the old expected failure must pass. The new one passes with a lease of a second, so it fails for its stated reason. |
+| `BulkWindowTest` (a1f886816) | No | **Weaker, and now repaired.** It passed in its own narrow width, so it no longer checked the node's. It now requires a quarter on three heaps. |
+| Seeds with tiny budgets (a1f886816) | No | **Weaker, and left so.** They no longer narrow their windows, though seeds with the usual budget do. The change has no effect on a real node's defaults, so the mended seed says nothing new about those. |
+| `RerunStoriesTest` and `test_reruns.py`, on releasing a confirmed item (d225f0b3e) | Yes. They required the very answer that counts an item twice. | They are as strict. They require one exact refusal, of a checkpoint too, and after `resume` the same item and then the next. The story also runs with a key. |
+| `test_items_counted_once.py` (d225f0b3e, a510e4d43) | No | Three marks came off, and the assertions stayed. |
+| `LikePlainObjectTest` | No | Two marks came off, and their cases are rows of tests that are as strict. The row for `cents *= 100` must still be refused, but its message names only the field. Without their marks, the seven new expected failures each fail for their stated reason. |
+| `DrainStallTest`, `OfferedCallStoriesTest`, `ReleasedDataIT` | No | Code moved to helpers and cases were added. Every assertion stayed. |
+
+Each row of the README's table of known issues has an expected failure. The clause about a proxy that demands a client certificate has none of its own.
+
+The new Python tests of signals, items, retried jobs and renewals passed on two cores beside six spinners, and four times each while nodes were paused at random. Those of forests, shards and modules' versions were only read.
+The test of a very large item took 31 s on those cores, so its calls now have a deadline of 120 s. It checks no speed. `DrainTest` waits for 15 real seconds, but no delay can change its outcome.

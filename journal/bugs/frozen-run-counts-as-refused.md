@@ -11,5 +11,5 @@ A run spends a moment between calling `resume` and having a connection, and a bu
 Beside a dead node, a like program with a deadline of 4 s was frozen for 5 s at twelve instants. One gave that error and two an unknown outcome, while three runs that were not frozen went through.
 The first failure's record does not list its freezes, so that it was frozen too is an inference. Its error came while the scenario was freezing and thawing runs.
 
-**Fix.** A run whose call is `NOT_SENT` ends with a status of its own. The check accepts that only of a run that the scenario itself froze for at least the 30 s of the deadline.
+**Fix.** A run whose call is `NOT_SENT` ends with a status of its own. The check accepts that only of a run that the scenario itself froze for at least the 30 s of the deadline, and that ended within 30 s of its thaw, since a later call had all its time.
 Any other such run, and every other refusal, still fails it. The faults, their timing and the dice are as they were.

@@ -13,9 +13,11 @@ from muster import DidNotHappenError, OutcomeUnknownError, Status
 from muster._engine.named_takes import StepConfirm
 from muster._engine.procedures import Procedure, RequestFailedError
 
+PATIENCE = 120  # Seconds for a call of 64 MiB, which is slow on starved cores.
 
-def worker(run):
-    return muster.Client(namespace=run, name="ada")
+
+def worker(run, deadline=None):
+    return muster.Client(namespace=run, name="ada", deadline=deadline)
 
 
 @contextlib.contextmanager
@@ -173,15 +175,16 @@ def test_a_rerun_does_not_count_a_later_item_where_a_very_large_one_was_released
             jobs.confirm(item.lease)
             count(me, number, item.value)
 
+    queue = client.with_deadline(PATIENCE).queue("jobs")
     with monkeypatch.context() as as_in_release_0_4_0:
         as_in_release_0_4_0.setattr("muster._wire.vectors.LEAST_PACKED_LENGTH", 1 << 30)
-        client.queue("jobs").put([array("d", [0.1] * 256)] * arrays)
-    client.queue("jobs").put(1)
-    with worker(run) as first:
+        queue.put([array("d", [0.1] * 256)] * arrays)
+    queue.put(1)
+    with worker(run, PATIENCE) as first:
         one_round(first, 0)
-        client.queue("jobs").take()
+        queue.take()
         one_round(first, 1)
-    with worker(run) as rerun, may_be_refused():
+    with worker(run, PATIENCE) as rerun, may_be_refused():
         one_round(rerun, 0)
     assert client.counter("sum").get() == 1
 

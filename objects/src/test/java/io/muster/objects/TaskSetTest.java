@@ -2,6 +2,7 @@ package io.muster.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.FakeHost.Reply;
@@ -487,9 +488,18 @@ class TaskSetTest {
         complete(0);
         assertThat(renew("ada", 1)).as("it may yet win it").isEqualTo(true);
         assertThat(renew("ada", 0, 1)).as("but has no lease").isEqualTo(false);
+        assertThat(renew("ada", 0)).as("a task that is done").isEqualTo(false);
         assertThat(tasks.call("hold", id("ada"), 0, "ada", LEASE_MILLIS)).isEqualTo(false);
         assertThat(tasks.call("hold", id("ada"), 1, "ada", LEASE_MILLIS)).isEqualTo(true);
         tasks.reload();
         assertThat(renew("ada", 0, 1)).isEqualTo(true);
+    }
+
+    @Test
+    void inALogOfVersion5OnlyItsHolderCanRenewAnOpenTask() {
+        tasks.rules = LogRules.VERSION_5;
+        claim("ada");
+        assertThat(renew("ada", 0)).isEqualTo(true);
+        assertThat(renew("bob", 0)).isEqualTo(false);
     }
 }

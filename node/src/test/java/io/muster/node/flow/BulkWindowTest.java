@@ -2,8 +2,11 @@ package io.muster.node.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.env.NodeSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkWindowTest {
     private static final int ENTRY_BYTES = 100;
@@ -43,6 +46,13 @@ class BulkWindowTest {
 
         fill(50);
         assertThat(turns).hasToString("aba");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {256, 1024, 65_536})
+    void onRealNodesItNarrowsToAQuarter(long heapMebibytes) {
+        NodeSettings settings = NodeSettings.defaults(heapMebibytes << 20);
+        assertThat(settings.narrowBulkWindowBytes()).isEqualTo(settings.bulkWindowBytes() / 4);
     }
 
     @Test

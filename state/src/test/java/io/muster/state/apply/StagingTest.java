@@ -262,7 +262,8 @@ class StagingTest extends StagingStory {
         replica.state.allow(
                 new Room(0, -40 << 20, -30 << 20, false).withCapacity(100 << 20).withExcess(30 << 20));
         replica.full = true;
-        assertThat(replica.call(Caller.generated(1, 1).call("tasks", "level", "renew", 7, new long[] {0})))
+        // One open task alone would give true without a lease.
+        assertThat(replica.call(Caller.generated(1, 1).call("tasks", "level", "renew", 7, new long[] {0, 1})))
                 .isEqualTo(true);
         assertThat(replica.call(Caller.generated(1, 2).call("tasks", "level", "release", 7)))
                 .isNull();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.commons.io.function.Uncheck;
@@ -32,7 +33,7 @@ final class WorkerProcesses {
     private final Set<Run> killed = new HashSet<>();
     private final Set<Run> frozen = new HashSet<>();
     private final Map<Run, Long> frozenAtNanos = new HashMap<>();
-    private final Set<Run> frozenPastDeadline = new HashSet<>();
+    private final Map<Run, CompletableFuture<Duration>> lifeAfterLongFreeze = new HashMap<>();
     private int faultsBeforeAKill;
 
     private record Run(int worker, Process process) {
@@ -88,9 +89,15 @@ final class WorkerProcesses {
         expectRightResults();
     }
 
-    /** A call's deadline passes in a frozen process too, and one that had not been sent rightly did not happen. */
+    /**
+     * A call's deadline passes in a frozen process too, and one that had not been sent rightly did not happen. A run that
+     * lived for a whole deadline after its thaw had the time to send any call.
+     */
     private boolean wasFrozenBeforeSending(Run run) {
-        return frozenPastDeadline.contains(run) && run.process.exitValue() == WorkerProgram.NOT_SENT_IN_TIME;
+        CompletableFuture<Duration> life = lifeAfterLongFreeze.get(run);
+        return run.process.exitValue() == WorkerProgram.NOT_SENT_IN_TIME
+                && life != null
+                && life.join().compareTo(CLIENTS_DEADLINE) < 0;
     }
 
     private void mistreat() throws IOException, InterruptedException {
@@ -151,10 +158,12 @@ final class WorkerProcesses {
 
     private void thaw(Run run) throws IOException {
         frozen.remove(run);
-        Processes.signal("CONT", run.process.pid());
-        if (System.nanoTime() - Objects.requireNonNull(frozenAtNanos.get(run)) >= CLIENTS_DEADLINE.toNanos()) {
-            frozenPastDeadline.add(run);
+        long now = System.nanoTime();
+        if (now - Objects.requireNonNull(frozenAtNanos.get(run)) >= CLIENTS_DEADLINE.toNanos()) {
+            lifeAfterLongFreeze.put(
+                    run, run.process.onExit().thenApply(_ -> Duration.ofNanos(System.nanoTime() - now)));
         }
+        Processes.signal("CONT", run.process.pid());
     }
 
     /** No worker can claim for a round before all have claimed for the one before, so every line is known but for who has which tree. */

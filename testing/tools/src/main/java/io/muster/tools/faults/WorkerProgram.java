@@ -41,7 +41,7 @@ final class WorkerProgram {
         } catch (OutcomeUnknownException e) {
             System.exit(RUN_ME_AGAIN);
         } catch (DidNotHappenException e) {
-            if (e.status() != Status.NOT_SENT) {
+            if (e.status() != Status.NOT_SENT || !e.toString().contains("the deadline passed")) {
                 throw e;
             }
             System.err.println(e);
