@@ -204,5 +204,5 @@ Every change to a test or checker after d87229072, up to e61efda86, was read by 
 
 Each row of the README's table of known issues has an expected failure. The clause about a proxy that demands a client certificate has none of its own.
 
-The new Python tests of signals, items, retried jobs and renewals passed on two cores beside six spinners, and four times each while nodes were paused at random. Those of forests, shards and modules' versions were only read.
+The new Python tests of signals, items, retried jobs and renewals passed twice on two cores beside six spinners, and four times each while nodes were paused at random. Those of forests, shards, modules' versions and the pace of renewals passed once.
 The test of a very large item took 31 s on those cores, so its calls now have a deadline of 120 s. It checks no speed. `DrainTest` waits for 15 real seconds, but no delay can change its outcome.
