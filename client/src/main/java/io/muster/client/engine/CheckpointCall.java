@@ -108,7 +108,9 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     private void recordedItem(Result result, long now) {
         passesItem = result.status() == Status.NO_ROOM;
-        if (passesItem || series.unconfirmed == null) {
+        if (passesItem && series.unconfirmed != null && !series.unconfirmed.isPassable()) {
+            leaveWith(UnconfirmedItem.ANOTHER_ITEM, now);
+        } else if (passesItem || series.unconfirmed == null) {
             prepareStore(now);
         } else {
             leaveWith(result, now);
@@ -116,11 +118,13 @@ final class CheckpointCall extends Handler implements Line.Starter {
     }
 
     private void failedToRecordStep(Result result, long now) {
-        if (result.status() == Status.NO_ROOM) {
+        if (result.status() != Status.NO_ROOM) {
+            leaveWith(result, now);
+        } else if (steps.attempts.arePassable()) {
             lastPassedDebt = steps.attempts.lastDebt();
             prepareStore(now);
         } else {
-            leaveWith(result, now);
+            leaveWith(UnconfirmedItem.ANOTHER_ITEM, now);
         }
     }
 

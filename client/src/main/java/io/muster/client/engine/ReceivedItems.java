@@ -172,6 +172,7 @@ final class ReceivedItems {
                     : null;
             if (own == null && (result.isOk() || result.status() == Status.DELETED)) {
                 leases.release(lease, now);
+                item.record.found = result;
                 lose(TWINS_ITEM, now);
                 return;
             }

@@ -90,6 +90,10 @@ final class StepAttempts {
         return lastSerial;
     }
 
+    boolean arePassable() {
+        return debts.stream().allMatch(debt -> debt.item.isPassable());
+    }
+
     /** The debts up to this one count as settled. */
     void pass(long lastDebt, long now) {
         countUpTo(lastDebt, spent);

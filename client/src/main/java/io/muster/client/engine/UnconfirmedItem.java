@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the rerun of a worker which died of an item receives afresh.
  */
 final class UnconfirmedItem {
-    private static final Result ANOTHER_ITEM = new Result(
+    static final Result ANOTHER_ITEM = new Result(
             Status.SUPERSEDED,
             "this run released or lost an item where a run of this client confirmed one or got something else: stop, or resume");
 
@@ -29,6 +29,10 @@ final class UnconfirmedItem {
 
     /** That of its receive, if that was numbered. */
     long context;
+
+    /** What its confirm found recorded in its place. */
+    @Nullable
+    Result found;
 
     private UnconfirmedItem(LeaseTerms terms, long lease, CallBody record) {
         this.terms = terms;
@@ -130,6 +134,11 @@ final class UnconfirmedItem {
         return result.value() instanceof List<?> recorded
                 && isRecord(recorded)
                 && (recorded.get(0).equals(lease) || isLike(recorded));
+    }
+
+    /** With no room to record it, a run must still not pass what it has seen of a twin's. */
+    boolean isPassable() {
+        return found == null || isSettledBy(found);
     }
 
     private boolean isLike(List<?> twinsRecord) {
