@@ -10,6 +10,13 @@
 That broke `test_a_rerun_goes_on_if_another_try_of_its_job_has_confirmed_the_item`, where one try confirms, the other releases, and the original uses the first one's result.
 It also left most of the bug. A fork or a copy must excuse that note, or no third try could succeed, and it removes the note. So the item still counted twice if any job made a step before the original's next call.
 
-**Open.** The tries make the same calls whichever one's result the original uses. To be safe, every worker would have to be refused once any try of a job has lost, even if its pool only duplicated a slow job or retried until a try confirmed.
+**Fix, for a retry that follows the confirm.** The order tells those two cases apart. A try that receives an item which another try has confirmed marks that confirm as received again, and the next confirm removes the mark.
+While it stands, forks and copies leave the note alone, so a third try can succeed. If the original finds it, the whole run gets `SUPERSEDED` until it resumes.
 
-**Test.** `test_an_item_counts_once_if_its_try_died_and_the_retry_released_it` in `python/tests/test_retried_jobs.py` is expected to fail.
+**Cost.** A fork's or copy's keyed `receive` of a confirmed item takes one or two more calls. The original must also resume if it makes a call before a third try has confirmed,
+or if a duplicate of a job received the item after the confirm and then released it. The manual already refuses a run that releases an item which it has confirmed.
+
+**Open, with no fix left to try.** Two cases make the very calls of a sound program. If the retry received its item before the other try confirmed, it looks like the slow duplicate of a job whose first try's result is used.
+If the original makes no call before the key's next job, that job looks like a third try, since a pool may pickle the client anew for each. By reading, a mark that finds no room is also missed.
+
+**Tests.** In `python/tests/test_retried_jobs.py`, `test_an_item_counts_once_if_its_try_died_and_the_retry_released_it` and the test after it pass. The one in which the original makes no call is expected to fail.

@@ -180,7 +180,6 @@ def count_an_item(job, turn):
     me.step(f"count {turn}").counter(item).add()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the original cannot tell which try's result it uses")
 def test_an_item_counts_once_if_its_try_died_and_the_retry_released_it(run, client):
     for item in "xy":
         client.queue("jobs").put(item)
@@ -190,6 +189,61 @@ def test_an_item_counts_once_if_its_try_died_and_the_retry_released_it(run, clie
         retry = pickle.loads(job)
         retry.queue("jobs").release(retry.step("slot").queue("jobs").receive().lease)
         me.counter("rounds").add()
+        count_an_item(pickle.dumps(me), 2)
+    assert client.counter("x").get() == 1
+
+
+def release_in_a_retry(job):
+    retry = pickle.loads(job)
+    retry.queue("jobs").release(retry.step("slot").queue("jobs").receive().lease)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_such_a_release_is_made_good_by_a_third_try_or_else_by_a_resume(run, client, is_refused):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me:
+        job = pickle.dumps(me)
+        count_an_item(job, 1)
+        release_in_a_retry(job)
+        pickle.loads(job).step("other job").counter("others").add()
+        if is_refused:
+            for call in me.counter("rounds").add, lambda: count_an_item(pickle.dumps(me), 2), me.counter("rounds").add:
+                with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+                    call()
+            me.resume()
+            job = pickle.dumps(me)
+        count_an_item(job, 1)
+        assert me.counter("rounds").add() == 1
+    assert client.counter("x").get() == 1
+
+
+def test_a_duplicate_that_dies_does_not_make_another_items_release_count(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me:
+        job = pickle.dumps(me)
+        slow = pickle.loads(job)
+        held = slow.step("slot").queue("jobs").receive()
+        in_a_new_process(count_an_item, job, 1)
+        in_a_new_process(only_receive, job)
+        slow.queue("jobs").release(held.lease)
+
+        assert me.counter("rounds").add() == 1
+
+
+def only_receive(job):
+    return pickle.loads(job).step("slot").queue("jobs").receive().value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key's next job looks like a third try")
+def test_the_item_counts_once_even_if_the_original_makes_no_call_between_the_jobs(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me, contextlib.suppress(OutcomeUnknownError):
+        job = pickle.dumps(me)
+        count_an_item(job, 1)
+        release_in_a_retry(job)
         count_an_item(pickle.dumps(me), 2)
     assert client.counter("x").get() == 1
 

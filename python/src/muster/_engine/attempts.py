@@ -6,8 +6,8 @@ from collections import Counter
 from contextlib import suppress
 
 from .._errors import LAST_RECORDED, Status
-from .._typing import Any
 from .._wire import frames
+from .._wire.frames import Result
 from .._wire.primitives import text
 from . import outcomes
 from .calls import Call
@@ -18,6 +18,9 @@ from .procedures import Course, Procedure, Procedures, RequestFailedError
 from .program import InLine, Program
 from .release_notes import RecordName
 from .request import Options, Request
+
+#: Stands for the owner of a confirm from when another try has received its item until one confirms it again.
+_RECEIVED_AGAIN = "received again"
 
 
 def record_unconfirmed_steps(follower: InLine) -> Course[None]:
@@ -33,8 +36,7 @@ def record_unconfirmed_steps(follower: InLine) -> Course[None]:
     if program.unconfirmed_steps:
         yield from _record_own(follower)
     for step, item in (yield from notes.unspent(follower, names, program.spent_attempts, program.job)):
-        if not (yield from _record(follower, step, item, is_own=False)):
-            yield from notes.dismiss(follower, item)
+        yield from _record_noted(follower, step, item)
 
 
 def resume_attempts(resume: InLine, loaded: Counter[int]) -> Course[None]:
@@ -73,31 +75,57 @@ def _record_own(follower: InLine) -> Course[None]:
             follower.procedures.woken.append(next(iter(recorders)))
 
 
-def _record(follower: InLine, step: str, item: Unconfirmed, is_own: bool = True) -> Course[bool]:
+def _record(follower: InLine, step: str, item: Unconfirmed) -> Course[bool]:
     """Returns whether that has spent the attempt. A resume forgives a client's own item meanwhile."""
     program = follower.program
-    operation = yield from item.operation(follower)
-    yield from own_up(follower, RecordName(step, item.number, item.lease, is_unconfirmed=True), item.try_id)
-    result = yield from follower.make(call_of_step(operation, program, step, item.number))
-    if result.status > LAST_RECORDED and result.status is not Status.CONFLICT:
-        raise RequestFailedError(outcomes.unknown(result))
-    if is_own and program.unconfirmed_steps.get(step) is not item:
-        return False
-    rival = None if is_own else item.rival_in(result)
-    if rival is not None and (yield from _is_of_another_try(follower, step, item, rival)):
-        is_spent = Unconfirmed.is_record(rival)  # A job was tried twice, and only the try that lost is out of step.
-    else:
-        is_spent = item.is_settled_by(result)
-    if is_spent:
-        key = key_of(STEP, step)
-        program.spent_attempts[key] = max(program.spent_attempts[key], item.number + 1)
+    result = yield from _send_record(follower, step, item)
+    if is_spent := program.unconfirmed_steps.get(step) is item and item.is_settled_by(result):
+        _spend(program, step, item)
     return is_spent
 
 
-def _is_of_another_try(reader: InLine, step: str, item: Unconfirmed, rival: list[Any]) -> Course[bool]:
-    """A try that has lost to its own late confirm has no other whose result the original could use."""
-    record = RecordName(step, item.number, rival[0] if rival else None, Unconfirmed.is_record(rival))
-    return (yield from reader.program.release_notes.owner_of(reader, record)) not in (None, item.try_id)
+def _record_noted(reader: InLine, step: str, item: Unconfirmed) -> Course[None]:
+    """If a job was tried twice, only the try that lost is out of step, provided that the other's result can be used."""
+    program, notes = reader.program, reader.program.release_notes
+    result = yield from _send_record(reader, step, item)
+    owner = None
+    if (rival := item.rival_in(result)) is not None:
+        record = RecordName(step, item.number, rival[0] if rival else None, Unconfirmed.is_record(rival))
+        owner = yield from notes.owner_of(reader, record)
+        if owner == _RECEIVED_AGAIN and record.lease == item.lease:
+            if program.inherited:
+                return  # This may be the try that confirms it.
+            yield from notes.disown(reader, record)  # None did in time, so the whole run is refused until it resumes.
+            owner = None
+    if rival is None or owner in (None, item.try_id):
+        is_spent = item.is_settled_by(result)
+    else:
+        is_spent = Unconfirmed.is_record(rival)
+    if is_spent:
+        _spend(program, step, item)
+    else:
+        yield from notes.dismiss(reader, item)
+
+
+def _send_record(follower: InLine, step: str, item: Unconfirmed) -> Course[Result]:
+    operation = yield from item.operation(follower)
+    yield from own_up(follower, RecordName(step, item.number, item.lease, is_unconfirmed=True), item.try_id)
+    result = yield from follower.make(call_of_step(operation, follower.program, step, item.number))
+    if result.status > LAST_RECORDED and result.status is not Status.CONFLICT:
+        raise RequestFailedError(outcomes.unknown(result))
+    return result
+
+
+def _spend(program: Program, step: str, item: Unconfirmed) -> None:
+    key = key_of(STEP, step)
+    program.spent_attempts[key] = max(program.spent_attempts[key], item.number + 1)
+
+
+def receive_again(receiver: InLine, confirm: RecordName) -> Course[None]:
+    """A job is tried again once its last try has died, so that one's confirm no longer excuses a release."""
+    program, notes = receiver.program, receiver.program.release_notes
+    if program.inherited and (yield from notes.owner_of(receiver, confirm)) not in (None, program.try_id):
+        yield from notes.own_up(receiver, confirm, _RECEIVED_AGAIN)
 
 
 def own_up(writer: InLine, record: RecordName, try_id: str) -> Course[None]:

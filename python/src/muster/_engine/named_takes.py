@@ -6,7 +6,7 @@ from .._errors import FIRST_UNKNOWN, DidNotHappenError, MisuseError, MusterError
 from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
-from .attempts import own_up
+from .attempts import own_up, receive_again
 from .calls import CUT_OFF, Call
 from .debts import Debtor
 from .items import Received, Unconfirmed, encode_record
@@ -36,9 +36,14 @@ _TWINS_ITEM = Result(
 )
 
 
+def _name_of_confirm(request: Recorded, lease: int | None) -> RecordName | None:
+    if isinstance(request, Step) and (step := request.request.options.step) is not None:
+        return RecordName(step, request.attempt or 0, lease, is_unconfirmed=False)
+    return None
+
+
 def _own_up(writer: Recorded, lease: int | None) -> Course[None]:
-    if isinstance(writer, Step) and (step := writer.request.options.step) is not None:
-        record = RecordName(step, writer.attempt or 0, lease, is_unconfirmed=False)
+    if (record := _name_of_confirm(writer, lease)) is not None:
         yield from own_up(writer, record, writer.program.try_id)
 
 
@@ -79,6 +84,8 @@ class _NamedTake(Recorded, Leasing):
             is_poll = self.request.effect == "poll"
             return self.settle(result if is_poll else Result(Status.WAIT_LIMIT, "no item came within the wait limit"))
         if self.request.effect == "receive":
+            if not Unconfirmed.is_record(result.value) and (confirm := _name_of_confirm(self, result.value[0])):
+                yield from receive_again(self, confirm)
             return self._hand_out(result.value[:2], result.value)
         if Unconfirmed.is_record(result.value):
             message = f"an earlier run made a receive in place of {self.request.describe()}"

@@ -129,6 +129,9 @@ class ReleaseNotes:
         owner: str | None = yield from self._get_from_owners(reader, record.key())
         return owner
 
+    def disown(self, writer: Procedure, record: RecordName) -> Course[None]:
+        yield from writer.make(Call(self._on_owners("remove", record.key())))
+
     def disown_records(self, writer: Procedure) -> Course[None]:
         """After a resume they are an earlier run's, and no longer those of another try at the same job."""
         if (result := (yield from writer.make(Call(self._on_owners("delete"))))).status:
