@@ -24,7 +24,7 @@ public final class Restoration implements Workload {
     private static final int FEW_PARTS = 4;
 
     /** The tiniest queue logs 4 KiB in each commit, which takes up to an eighth of a second. */
-    private static final long SLOWEST_BYTES_PER_SECOND = 32 << 10;
+    public static final long SLOWEST_BYTES_PER_SECOND = 32 << 10;
 
     private final Cluster cluster;
     private final SimulatedBackup backup;
