@@ -12,3 +12,5 @@ of that the node stops, and says why. Counting moved replicas instead would give
 **Tests.** `DrainIT.aNodeThatCannotDrainBesideADeadOneStopsAndSaysWhy`.
 
 **The case no longer measures,** probably because it sizes its disk by the space in use, which now includes the room that a node holds in advance.
+
+A copy that leaves 30 MiB free instead of 140 measures and passes: the node stopped after 16 s.

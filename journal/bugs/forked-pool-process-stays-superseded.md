@@ -16,3 +16,5 @@ Its fork's next job is refused for the same reason, and that stays, so the case 
 To leave a note at every `resume` was rejected, since it would need room, and every later call lists the notes. If the mark finds no room, the fork stays refused. A fork that lost to a recorded release before the last checkpoint leaves no mark either.
 
 **Tests.** `test_a_fork_whose_try_has_lost_can_do_other_jobs` is expected to fail. `test_a_resume_forgives_a_fork_whose_failed_try_was_made_good` passes.
+
+**That fix is undone.** With its mark, `resume` over a quota got `NO_ROOM` for good (`y-state-resume-has-no-room-after-a-retried-job`). Both tests are now expected to fail.

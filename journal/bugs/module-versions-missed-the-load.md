@@ -23,3 +23,5 @@ The tester of that fix found three regressions and one more case, none of them r
 | `x-runs-self-replacing-module-by-path-goes-unnoticed` | Only the finder recorded specs by name. | A load does so too. |
 
 That tester also saw, by reading, that the blocks of [compressed streams](many-compressed-streams-take-quadratic-time.md) would need an HTTP server that serves ranges. The file is read whole again, which has no test.
+
+The tester of those repairs found two more. A private copy of a module that was imported before `muster` gave it the edited version (`y-last-private-copy-of-early-module`). `create_module` now notes nothing for a copy, which `test_nor_does_a_private_copy_hide_that_edit` checks. A borrowed name replaces the spec of a module that replaced itself (`y-last-borrowed-name-replaces-witness`). That is a refusal where there was a wrong answer, and stays open with an expected failure.

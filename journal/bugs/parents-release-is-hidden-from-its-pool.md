@@ -9,3 +9,5 @@
 **Fix.** A release leaves a note whenever the client may have forks. That costs such a client one more write and a removal for each keyed release.
 
 **Test.** `test_a_fork_learns_of_an_item_that_its_parent_releases_later` in `python/tests/test_retried_jobs.py`.
+
+**Undone, so it is open again.** The fix's tester found that any step of an earlier fork then recorded the parent's note, so that reruns got `LEASE_LOST` (`y-state-rerun-loses-item-beside-a-busy-fork`), and that a release over a quota got `NO_ROOM` in any process that had forked (`y-state-release-has-no-room-after-any-fork`). The test is expected to fail. Left to try: let a reader record an unsigned note only if its own step has that key.

@@ -20,3 +20,5 @@ or if a duplicate of a job received the item after the confirm and then released
 If the original makes no call before the key's next job, that job looks like a third try, since a pool may pickle the client anew for each. By reading, a mark that finds no room is also missed.
 
 **Tests.** In `python/tests/test_retried_jobs.py`, `test_an_item_counts_once_if_its_try_died_and_the_retry_released_it` and the test after it pass. The one in which the original makes no call is expected to fail.
+
+**What the last tester found, all open with no fix tried.** A full quota keeps the mark from being set, so the item still counts twice (`y-state-retry-over-quota-counts-twice`), or from being cleared, so a good retry gets the parent `SUPERSEDED` (`y-state-good-retry-over-quota-supersedes-parent`). So does a failed late duplicate (`y-state-failed-duplicate-supersedes-parent`). The fix stays, since a silent double count is worse than those refusals. These cases share the README's rows, and have no tests of their own.

@@ -138,6 +138,7 @@ def forked_worker(me):
         fork.join()
 
 
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="a note would be recorded by any step of a fork")
 def test_a_fork_learns_of_an_item_that_its_parent_releases_later(run, client):
     for item in "xy":
         client.queue("jobs").put(item)
@@ -148,6 +149,7 @@ def test_a_fork_learns_of_an_item_that_its_parent_releases_later(run, client):
         assert me.counter("rounds").add() == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a note of each such resume would need room")
 def test_a_resume_forgives_a_fork_whose_failed_try_was_made_good(run, client):
     for item in "xy":
         client.queue("jobs").put(item)

@@ -644,6 +644,20 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text) == "20"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the object that was put back names no file")
+def test_the_driver_may_borrow_the_name_of_a_module_that_replaced_itself(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("import sys\nclass Pricing: PRICE = 1\nsys.modules[__name__] = Pricing()")
+    (tmp_path / "plugin.py").write_text("PRICE = 20")
+    text = f"""{LOAD}
+import pricing
+load("pricing", {str(tmp_path / "plugin.py")!r})
+sys.modules["pricing"] = pricing
+with muster.Run(NAME, workers=1) as run:
+    print(outcome(run, lambda: __import__("pricing").PRICE))
+"""
+    assert program(text) == "1"
+
+
 def test_a_loader_may_have_a_get_code_of_its_own(program, tmp_path):
     text = f"""{LOAD}
 class Loader(importlib.machinery.SourceFileLoader):
@@ -867,6 +881,14 @@ def test_an_edit_is_noticed_in_a_module_that_was_imported_before_muster(name, tm
     monkeypatch.chdir(tmp_path)
     refusal, answer = output_of(python("-B", "-c", IMPORTS_FIRST, name, f"{EDIT}; {then}")).splitlines()
     assert ("reload the module" in refusal, answer) == (True, "20")
+
+
+def test_nor_does_a_private_copy_hide_that_edit(name, tmp_path, monkeypatch):
+    (tmp_path / "pricing.py").write_text("RATE = 1\ndef price(): return RATE")
+    monkeypatch.chdir(tmp_path)
+    copy = "import muster, importlib.util as u; s = u.find_spec('pricing'); s.loader.exec_module(u.module_from_spec(s))"
+    refusal, _ = output_of(python("-B", "-c", IMPORTS_FIRST, name, f"{EDIT}; {copy}")).splitlines()
+    assert "reload the module" in refusal
 
 
 def test_a_module_that_its_process_wrote_before_python_started_is_trusted(name, tmp_path, monkeypatch):

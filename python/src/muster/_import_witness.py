@@ -92,7 +92,8 @@ def _note_load(module: object) -> None:
 
 def _create_module(loader: Any, spec: Any, _plain: Any = SourceFileLoader.create_module) -> Any:
     """For loaders that have a `get_code` of their own."""
-    if _is_own(spec) and not _loads_of(spec):
+    is_for_copy = spec_of(sys.modules.get(spec.name)) is spec
+    if _is_own(spec) and not is_for_copy and not _loads_of(spec):
         _loads_of(spec)[None] = digest_on_disk(spec)
     return _plain(loader, spec)
 

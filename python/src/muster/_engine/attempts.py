@@ -44,12 +44,11 @@ def resume_attempts(resume: InLine, loaded: Counter[int]) -> Course[None]:
     program, notes = resume.program, resume.program.release_notes
     if not notes.may_have_readers():
         return
+    yield from notes.disown_records(resume)
     later = yield from notes.unspent(resume, (yield from notes.names(resume)), loaded)
-    has_moved = later or program.unconfirmed_steps or loaded != program.spent_attempts
-    if has_moved or (yield from notes.has_dismissed(resume)):
+    if later or program.unconfirmed_steps or loaded != program.spent_attempts:
         program.resumes += 1
         yield from notes.add_resume(resume, program.resumes, loaded)
-    yield from notes.disown_records(resume)
     for _, item in later:
         yield from notes.remove(resume, item)
 
@@ -104,7 +103,7 @@ def _record_noted(reader: InLine, step: str, item: Unconfirmed) -> Course[None]:
     if is_spent:
         _spend(program, step, item)
     else:
-        yield from notes.dismiss(reader, item)
+        yield from notes.remove(reader, item)
 
 
 def _send_record(follower: InLine, step: str, item: Unconfirmed) -> Course[Result]:

@@ -19,7 +19,6 @@ from .keys import STEP, Keys, key_of
 from .procedures import Course, Procedure, RequestFailedError
 
 _RESUMED = "resumed/"
-_DISMISSED = "dismissed"
 _forks = 0
 
 
@@ -80,14 +79,6 @@ class ReleaseNotes:
         if item.note is not None:
             yield from self._call(writer, "remove", item.note)
 
-    def dismiss(self, writer: Procedure, item: Unconfirmed) -> Course[None]:
-        """Removes the note of a try that has lost. Its process may live on, and the next resume must forgive it."""
-        yield from writer.make(Call(self._on_owners("put", _DISMISSED, True)))
-        yield from self.remove(writer, item)
-
-    def has_dismissed(self, reader: Procedure) -> Course[bool]:
-        return self.are_in_use() and (yield from self._get_from_owners(reader, _DISMISSED)) is not None
-
     def add_resume(self, writer: Procedure, number: int, spent_attempts: Counter[int]) -> Course[None]:
         yield from self._put(writer, f"{_RESUMED}{number}", Keys().encode(spent_attempts))
 
@@ -126,7 +117,10 @@ class ReleaseNotes:
 
     def owner_of(self, reader: Procedure, record: RecordName) -> Course[str | None]:
         """The id of a try, if one of this run's has made or confirmed that record."""
-        owner: str | None = yield from self._get_from_owners(reader, record.key())
+        result = yield from reader.make(Call(self._on_owners("get", record.key()), frames.UNRECORDED))
+        if result.status:
+            raise RequestFailedError(outcomes.unknown(result))
+        owner: str | None = result.value
         return owner
 
     def disown(self, writer: Procedure, record: RecordName) -> Course[None]:
@@ -136,12 +130,6 @@ class ReleaseNotes:
         """After a resume they are an earlier run's, and no longer those of another try at the same job."""
         if (result := (yield from writer.make(Call(self._on_owners("delete"))))).status:
             raise RequestFailedError(outcomes.unknown(result))
-
-    def _get_from_owners(self, reader: Procedure, key: str) -> Course[Any]:
-        result = yield from reader.make(Call(self._on_owners("get", key), frames.UNRECORDED))
-        if result.status:
-            raise RequestFailedError(outcomes.unknown(result))
-        return result.value
 
     def _on_owners(self, method: str, *arguments: object) -> bytes:
         """They have a map of their own, since the notes are listed before every call."""

@@ -172,7 +172,7 @@ class RequestTracker:
             name = LeaseName.in_call(request)
             received = program.items.get(name) or program.unanswered_confirms.get(name)
             ending = self._for_received_item(request, program, name, received)
-            if effect != "renew" and (program.inherited or program.release_notes.may_have_readers()):
+            if effect != "renew" and (program.inherited or program.release_notes.are_in_use()):
                 ending.epilogue = partial(tell_copies, ending, program, received)
                 if received is not None and effect == "release":
                     procedures.begin(LateNote(procedures, program, received))

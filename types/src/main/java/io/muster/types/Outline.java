@@ -82,8 +82,8 @@ final class Outline {
     /** Collects its fractions, and returns the hash of the rest. */
     private long take(@Nullable Object value, Neighbours neighbours) throws IllegalAccessException {
         if (isFraction(value) && value instanceof Number number) {
-            // Each addition is off by up to half a unit of the sum so far, which is half of the whole on average.
-            double units = neighbours.count / 4.0;
+            // Each addition is off by up to half a unit of the sum so far.
+            double units = neighbours.count / 2.0;
             fractions.add(new Fraction(
                     number.doubleValue(),
                     Math.max(neighbours.largest, sizeOf(value)),
