@@ -254,7 +254,7 @@ def square(n):
     muster.worker.client().counter("made").add()
     return n * n, os.getpid()
 
-with muster.Run(sys.argv[1], workers=1) as run:
+with muster.Run(sys.argv[1], workers=1, reuse=True) as run:
     results = [run.executor.submit(square, n).result() for n in range(int(sys.argv[2]))]
     if len(results) == 3:
         print(results[0][1], flush=True)
@@ -277,7 +277,7 @@ def test_a_later_driver_takes_over_and_makes_failed_calls_again(name):
         assert first.executor.submit(needs_mending).exception()
         left = first.executor.submit(wait_for, "never")
         eventually(left.running)
-        with muster.Run(name, workers=1) as second:
+        with muster.Run(name, workers=1, reuse=True) as second:
             second.client.counter("mended").add()
             assert second.executor.submit(needs_mending).result() == 1
             assert "another driver" in str(left.exception())

@@ -49,7 +49,10 @@ def program(name, tmp_path):
 
 @contextlib.contextmanager
 def failing(name, **settings):
-    with contextlib.suppress(ConnectionAbortedError), muster.Run(name, **{"workers": 1, **settings}) as night:
+    with (
+        contextlib.suppress(ConnectionAbortedError),
+        muster.Run(name, **{"workers": 1, "reuse": True, **settings}) as night,
+    ):
         yield night
         raise ConnectionAbortedError
 
@@ -64,7 +67,7 @@ def in_thread(event):
 
 ENDINGS = """
 def calls():
-    with muster.Run(NAME, workers=1) as run:
+    with muster.Run(NAME, workers=1, reuse=True) as run:
         yield call(run)
 
 def call(run):
@@ -73,9 +76,9 @@ def call(run):
 if sys.argv[1] == "abandoned generator":
     next(calls())
 elif sys.argv[1] == "never closed":
-    call(muster.Run(NAME, workers=1))
+    call(muster.Run(NAME, workers=1, reuse=True))
 else:
-    with muster.Run(NAME, workers=1) as run:
+    with muster.Run(NAME, workers=1, reuse=True) as run:
         call(run)
         exec(sys.argv[1])
 """
@@ -101,7 +104,7 @@ def test_a_driver_says_once_that_it_carries_on(name, caplog):
     with failing(name, workers=0):
         assert "carrying on" not in caplog.text
     for _ in range(2):
-        muster.Run(name, workers=0).close()
+        muster.Run(name, workers=0, reuse=True).close()
     assert caplog.text.count("carrying on") == 1
 
 
@@ -116,8 +119,8 @@ def test_an_ended_runs_worker_does_not_answer_the_next(name):
             first.executor.submit(slow_at_first)
             late = pool.submit(in_thread, first.event)
             eventually(first.client.counter("made").get)
-        muster.Run(name, workers=0).close()
-        with muster.Run(name, workers=0) as last:
+        muster.Run(name, workers=0, reuse=True).close()
+        with muster.Run(name, workers=0, reuse=True) as last:
             future = last.executor.submit(slow_at_first)
             last.client.value("go").set(True)
             late.result()
@@ -135,7 +138,7 @@ class Order(typing.Generic[typing.TypeVar("T")]):
 def bill(order):
     return Order(pricing.price(order.net)), muster.worker.client().counter("made").add()
 
-with muster.Run(NAME, workers=1) as run:
+with muster.Run(NAME, workers=1, reuse=True) as run:
     order, made = run.executor.submit(bill, Order(100)).result()
     print(type(order) is Order, order.net, made)
     os.kill(os.getpid(), 9)
@@ -156,7 +159,7 @@ def test_a_result_is_reused_unless_a_module_that_its_worker_imported_has_changed
 VERSIONED = """
 import importlib
 sys.path.append(sys.argv[1])
-with muster.Run(NAME, workers=1) as run:
+with muster.Run(NAME, workers=1, reuse=True) as run:
     print(run.executor.submit(lambda: importlib.import_module("fast").VERSION).result())
     os.kill(os.getpid(), 9)
 """
@@ -191,7 +194,7 @@ def call(folder):
     import fast
     return muster.worker.client().counter("made").add()
 
-with muster.Run(NAME, workers=int(sys.argv[2])) as run:
+with muster.Run(NAME, workers=int(sys.argv[2]), reuse=True) as run:
     futures = [run.executor.submit(call, sys.argv[1]) for _ in range(3)]
     print(*[future.result() for future in futures] if run.workers else (futures[2].running(), futures[2].cancel()))
     os.kill(os.getpid(), 9)
@@ -206,7 +209,7 @@ def call():
     import pandas, sklearn.ensemble
     return muster.worker.client().counter("made").add()
 
-with muster.Run(NAME, workers=1) as run:
+with muster.Run(NAME, workers=1, reuse=True) as run:
     print(run.executor.submit(call).result())
     os.kill(os.getpid(), 9)
 """
@@ -359,7 +362,7 @@ def test_a_restart_does_without_the_files_that_were_lost_or_damaged(name, tmp_pa
         assert double_on(night) == 1
     for file in list(tmp_path.glob("first/*/*")):
         harm(file)
-    with muster.Run(name, workers=1, storage=tmp_path / second_folder) as night:
+    with muster.Run(name, workers=1, reuse=True, storage=tmp_path / second_folder) as night:
         assert double_on(night) == 2
     assert not list(tmp_path.glob("*/*/*"))
 
@@ -769,7 +772,7 @@ def test_the_workers_program_follows_edits_though_the_user_started_it(name, tmp_
             assert first.executor.submit(pow, 3, 2).result() == 9
             assert first.executor.submit(pricing.price).result() == 20
         edit(300)
-        with muster.Run(name, workers=0) as second:
+        with muster.Run(name, workers=0, reuse=True) as second:
             assert second.executor.submit(pricing.price).result() == 300
             assert second.executor.submit(muster.worker.seconds_left).result() < 900
 
@@ -936,7 +939,7 @@ with muster.Run(NAME, workers=1) as run:
 
 def test_a_result_is_not_reused_in_another_folder(program, tmp_path):
     text = """
-with muster.Run(NAME, workers=1) as run:
+with muster.Run(NAME, workers=1, reuse=True) as run:
     os.chdir(sys.argv[1])
     print(run.executor.submit(os.getcwd).result())
     os.kill(os.getpid(), 9)

@@ -13,6 +13,7 @@ from typing import Any, Callable, NamedTuple, TypeVar
 import cloudpickle
 
 from .._run.fleet import LocalFleet
+from .._run.reuse import PureFunction
 from .._run.run import Run
 from .._run.threads import on_threads
 
@@ -47,7 +48,10 @@ class Crew(NamedTuple):
                 yield future.result()
 
     def map(self, function: Callable[[Any, Any], T], common: object, items: Iterable[Any]) -> Iterator[T]:
-        """Calls `function(common, item)` for each item, and sends `common` only once."""
+        """Calls `function(common, item)` for each item, and sends `common` only once.
+
+        A later driver reuses the results, so `common` or the item must pin the contents of any file that is read.
+        """
         if self.run is None:
             return map(partial(function, common), items)
         shared = self.run.share(common)
@@ -68,7 +72,7 @@ def _import(module: str) -> None:
     importlib.import_module(module)
 
 
-class _Compressing:
+class _Compressing(PureFunction):
     """Compresses a function's result, since a tree with many classes is mostly zeros."""
 
     def __init__(self, function: Callable[..., object]) -> None:

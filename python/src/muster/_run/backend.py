@@ -11,7 +11,7 @@ from typing import Any, Callable, NamedTuple
 import joblib
 from joblib.parallel import AutoBatchingMixin, FallbackToBackend, ParallelBackendBase
 
-from .executor import Executor, name_of
+from .executor import Executor
 from .pickling import Access
 from .threads import Threads
 
@@ -83,7 +83,7 @@ class _BackendOfOneParallel(Backend):
         try:
             made = self._run.executor._pickle((func, (), {}), self._access_by_size)
             self._hold_only(list(made.data))
-            future = self._run.executor._submit(name_of(func.items[0][0]), made)
+            future = self._run.executor._submit(func.items[0][0], made)
         except Exception as error:  # Raised in a callback, it would reach nobody.
             future = Future()
             future.set_exception(error)

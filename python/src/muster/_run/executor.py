@@ -20,6 +20,7 @@ from .data import Inputs
 from .intake import Intake, Load
 from .pickling import Access, CallPickler, Classes, Pickle, digest_of
 from .results import Ending, Results
+from .reuse import Reuse, key_prefix_for
 from .threads import Threads
 
 T = TypeVar("T")
@@ -29,10 +30,11 @@ _LOOK_EVERY_SECONDS = 1
 
 
 class RemoteFuture(Future[T]):
-    def __init__(self, executor: Executor, key: str) -> None:
+    def __init__(self, executor: Executor, key: str, function: str) -> None:
         super().__init__()
         self._executor = executor
         self._key = key
+        self._function = function
         #: The digests of the data that its call holds.
         self._held: list[str] = []
         #: Whether workers may have its call, and whether its ending is decided. The executor's lock guards both.
@@ -57,7 +59,7 @@ class RemoteFuture(Future[T]):
 class Executor(concurrent.futures.Executor):
     """A call is run again if its worker dies, and the first outcome that is stored is its only one."""
 
-    def __init__(self, board: Board, inputs: Inputs, driver: int, has_local_workers: bool) -> None:
+    def __init__(self, board: Board, inputs: Inputs, driver: int, has_local_workers: bool, reuse: bool) -> None:
         self._has_local_workers = has_local_workers
         self._board = board
         self._inputs = inputs
@@ -69,7 +71,8 @@ class Executor(concurrent.futures.Executor):
         self._codes: dict[str, Code | None] = {}
         self._first_folders = current_folders()
         self._intake = Intake(board, inputs, self._is_taken, lambda: self._results.kept_bytes)
-        self._results: Results = Results(board, driver, self._classes, self._imports, self._intake.room)
+        self._reuse = Reuse(reuse)
+        self._results: Results = Results(board, driver, self._classes, self._imports, self._reuse, self._intake.room)
         self._callbacks = Threads("muster-callbacks")
         self._freeing = Threads("muster-freeing")
         self._lock = threading.Condition()
@@ -85,7 +88,7 @@ class Executor(concurrent.futures.Executor):
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
 
     def submit(self, function: Callable[..., T], /, *arguments: Any, **keywords: Any) -> Future[T]:
-        return self._submit(name_of(function), self._pickle((function, arguments, keywords)))
+        return self._submit(function, self._pickle((function, arguments, keywords)))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:
@@ -103,16 +106,19 @@ class Executor(concurrent.futures.Executor):
         self._require_open()
         return CallPickler(self._classes, access_by_size).pickle(call)
 
-    def _submit(self, function: str, made: Pickle) -> Future[Any]:
+    def _submit(self, function: Callable[..., Any], made: Pickle) -> Future[Any]:
+        while isinstance(function, partial):
+            function = function.func
+        name = str(getattr(function, "__qualname__", type(function).__qualname__))[:200]
         code = self._imports.look()
         self._codes.setdefault(code.key, code)
         store, folders = self._inputs.store, current_folders()
         store.require_within_quota(made.data)
         calls_folder = folders[:1] if self._has_local_workers else []
-        key = self._numbered(digest_of(pickle.dumps([*made.parts, *calls_folder])))
+        key = key_prefix_for(function) + self._numbered(digest_of(pickle.dumps([*made.parts, *calls_folder])))
         changed_folders = [] if folders == self._first_folders else folders
-        call = Call(key, function, made.parts, store.folder, changed_folders, made.tracking_ids, code.key)
-        future: RemoteFuture[Any] = RemoteFuture(self, key)
+        call = Call(key, name, made.parts, store.folder, changed_folders, made.tracking_ids, code.key)
+        future: RemoteFuture[Any] = RemoteFuture(self, key, name)
         try:
             with self._lock:
                 self._require_open()
@@ -168,9 +174,9 @@ class Executor(concurrent.futures.Executor):
     def _end_or_reset(self, future: RemoteFuture[Any], state: Any) -> bool:
         """Says whether the state has ended the future. If not, the call is to be given to a worker."""
         outcome = Outcome(*state) if isinstance(state, list) else None
-        if outcome is not None and self._results.awaits_verdict(outcome):
+        if outcome is not None and self._results.awaits_verdict(future._key, outcome):
             return False
-        ending = None if outcome is None else self._results.read(outcome)
+        ending = None if outcome is None else self._results.read(future._key, outcome)
         if ending is None or ending.failure is not None:
             self._require_latest()  # Or it may be a successor's state, or have failed for the data that it cleared.
         if outcome is None or ending is None:
@@ -178,6 +184,8 @@ class Executor(concurrent.futures.Executor):
                 self._results.free_data(outcome)
             return False
         is_mine = self._decide(future)
+        if is_mine and outcome.driver != self._driver:
+            self._reuse.count(future._function)
         try:
             self._free(future)
             self._results.keep(future._key, outcome)
@@ -283,6 +291,7 @@ class Executor(concurrent.futures.Executor):
         self._intake.withdraw_all()
         for future in futures:
             self._settle(future, Ending(failure=reason))
+        self._reuse.report()
 
     def _break(self, error: BaseException) -> None:
         broken = BrokenExecutor(f"the run cannot go on: {error}")
@@ -345,9 +354,3 @@ _copies: WeakValueDictionary[str, memoryview] = WeakValueDictionary()
 def _copy_of(digest: str, data: memoryview) -> memoryview:
     """A call gets its arguments as they were when it was submitted. Waiting calls share a copy of equal ones."""
     return _copies.get(digest) or _copies.setdefault(digest, memoryview(bytes(data)))
-
-
-def name_of(function: Callable[..., Any]) -> str:
-    while isinstance(function, partial):
-        function = function.func
-    return str(getattr(function, "__qualname__", type(function).__qualname__))[:200]

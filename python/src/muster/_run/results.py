@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import logging
 import threading
 from collections import deque
 from typing import Any, Callable, NamedTuple
@@ -11,6 +10,7 @@ from .board import Board, Outcome, patiently
 from .code import Code, Imports
 from .data import Store
 from .pickling import Classes, Loader, size_of
+from .reuse import Reuse
 
 _KEPT_BYTES = 64 << 20
 _KEPT_SHARE_OF_ROOM = 1 / 8
@@ -41,12 +41,13 @@ class _Kept(NamedTuple):
 
 class Results:
     def __init__(
-        self, board: Board, driver: int, classes: Classes, imports: Imports, room: Callable[[], float]
+        self, board: Board, driver: int, classes: Classes, imports: Imports, reuse: Reuse, room: Callable[[], float]
     ) -> None:
         self._board = board
         self._driver = driver
         self._states = board.states(driver)
         self._classes = classes
+        self._reuse = reuse
         self._room = room
         self._imports = imports
         self._codes: dict[str, Code] = {}
@@ -55,12 +56,19 @@ class Results:
         self._keeping = threading.Lock()
 
     def inherit(self) -> None:
-        """Keeps the latest driver's results, and older ones within the bound, or failing drivers would fill the run."""
+        """Keeps the latest driver's results, and older ones within the bound, or failing drivers would fill the run.
+
+        Those that this driver may not reuse go at once, so that no later one mixes them with this one's.
+        """
         found, after = [], None
         while states := patiently(self._states.page, after, 100)[0]:
             for key, state in states.items():
                 if isinstance(state, list):
-                    found.append(_Kept.of(key, Outcome(*state)))
+                    kept = _Kept.of(key, Outcome(*state))
+                    if self._reuse.allows(key):
+                        found.append(kept)
+                    elif kept.outcome.driver < self._driver:
+                        self._free(kept)
                 after = key
         found.sort(key=lambda kept: -kept.outcome.driver)
         left = self._bound()
@@ -68,19 +76,17 @@ class Results:
             left -= kept.size
             if left < 0 and kept.outcome.driver < min(found[0].outcome.driver, self._driver):
                 self._free(kept)
-        logging.getLogger("muster").warning(
-            "The run is carrying on from an earlier driver, which did not end: equal calls get the results that it left"
-        )
+        self._reuse.announce()
 
-    def awaits_verdict(self, outcome: Outcome) -> bool:
+    def awaits_verdict(self, key: str, outcome: Outcome) -> bool:
         """Whether a worker must first be given the call, to say if the outcome's code has changed."""
-        return outcome.driver != self._driver and self._may_reuse(outcome) is None
+        return outcome.driver != self._driver and self._may_reuse(key, outcome) is None
 
-    def read(self, outcome: Outcome) -> Ending | None:
+    def read(self, key: str, outcome: Outcome) -> Ending | None:
         """Returns None if the call must be made again. Whatever failed for an earlier driver may have been mended."""
         if outcome.driver == self._driver:
             return self._load(outcome)
-        if not self._may_reuse(outcome):
+        if not self._may_reuse(key, outcome):
             return None
         ending = self._load(outcome)
         return ending if ending.failure is None else None
@@ -126,8 +132,8 @@ class Results:
             BaseException.__setattr__(failure, "__cause__", cause)  # Its own class may forbid assignments.
         return Ending(failure=failure)
 
-    def _may_reuse(self, outcome: Outcome) -> bool | None:
-        if outcome.traceback is not None or not outcome.code:
+    def _may_reuse(self, key: str, outcome: Outcome) -> bool | None:
+        if not self._reuse.allows(key) or outcome.traceback is not None or not outcome.code:
             return False
         codes = self._board.codes(self._driver)
         if outcome.code not in self._codes:

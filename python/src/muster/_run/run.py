@@ -40,6 +40,7 @@ class Run:
         *,
         launch: Callable[[Event], object] | None = None,
         storage: str | os.PathLike[str] | None = None,
+        reuse: bool = False,
         ttl: float | None = _WEEK_SECONDS,
         cluster: str | Sequence[str] | None = None,
         **settings: Any,
@@ -51,6 +52,8 @@ class Run:
             launch: Starts one worker elsewhere, by having `muster.worker.handler` called with its argument, which
                 is a dict of strings. Default: workers are processes of this machine.
             storage: An fsspec URL that all workers can reach, for large data. Default: it is kept in the cluster.
+            reuse: Whether a call may get the result of an equal one that an earlier driver made before it failed.
+                Nobody checks the files that such a call has read. Forests carry on either way.
             ttl: For how many seconds the namespace is kept from now on, or None for ever.
             cluster: As for `Client`, like any further settings.
         """
@@ -59,6 +62,8 @@ class Run:
             raise ValueError(f"a run cannot have {workers!r} workers")
         if launch is not None and not callable(launch):
             raise TypeError(f"launch must be a callable that starts a worker, not {launch!r}")
+        if not isinstance(reuse, bool):  # The text "false" from a scheduler's settings would count as true.
+            raise TypeError(f"reuse must be True or False, not {reuse!r}")
         with Client(cluster, **settings) as opener:
             self.namespace = _create_or_reopen(opener, name, ttl)
         #: A client in the run's namespace. Names that begin with "run/" are the run's own.
@@ -68,7 +73,7 @@ class Run:
         self._driver = patiently(self._board.drivers.add)
         self._clear_before(self._driver, self._driver - 1)
         self._inputs = Inputs(Store(self._board, self._folder, self._driver))
-        self.executor = Executor(self._board, self._inputs, self._driver, has_local_workers=launch is None)
+        self.executor = Executor(self._board, self._inputs, self._driver, has_local_workers=launch is None, reuse=reuse)
         self._event = partial(_event_for, self.client, self.namespace)
 
         def own_event() -> Event:
@@ -172,7 +177,10 @@ class Run:
 
     def _end_with_program(self) -> None:
         """A program that never closes its run has still not failed, unless an exception has ended it."""
-        if self._pid == os.getpid() and not hasattr(sys, "last_value"):
+        if self._pid != os.getpid():
+            return
+        self.executor._reuse.report()
+        if not hasattr(sys, "last_value"):
             with suppress(MusterError):
                 self._end_generation(self.client.counter(self._board.drivers.name))
 
