@@ -29,12 +29,15 @@ import org.tukaani.xz.XZOutputStream;
 /** The log of some groups, with what the release of that format made of it. Each group begins with a snapshot. */
 @SuppressWarnings("ArrayRecordComponent")
 record History(String name, int format, long forgetAfterMillis, List<Event> events) {
+    /** From this one on, replicas of two releases serve together, so snapshots have the release's digest. */
+    static final int FIRST_FORMAT_TO_ROLL = 6;
+
     sealed interface Event {
         int group();
     }
 
     /** The release went on from this snapshot, so it answered none of the calls that were waiting then. */
-    record Snapshot(int group, List<byte[]> chunks) implements Event {}
+    record Snapshot(int group, List<byte[]> chunks, long digest) implements Event {}
 
     /** An entry, its sorted answers, and the group's counters after it. */
     record Step(int group, byte[] entry, List<String> answers, long nextNumber, long charged) implements Event {
@@ -85,18 +88,21 @@ record History(String name, int format, long forgetAfterMillis, List<Event> even
                     .u8(history.format)
                     .varint(history.forgetAfterMillis)
                     .varint(history.events.size());
-            history.events.forEach(event -> write(event, out.varint(event.group())));
+            history.events.forEach(event -> write(event, history.format, out.varint(event.group())));
         }
         try (OutputStream zipped = new XZOutputStream(Files.newOutputStream(file), new LZMA2Options())) {
             zipped.write(out.array(), 0, out.size());
         }
     }
 
-    private static void write(Event event, ByteWriter out) {
+    private static void write(Event event, int format, ByteWriter out) {
         switch (event) {
             case Snapshot snapshot -> {
                 out.bool(true).varint(snapshot.chunks.size());
                 snapshot.chunks.forEach(out::blob);
+                if (format >= FIRST_FORMAT_TO_ROLL) {
+                    out.i64(snapshot.digest);
+                }
             }
             case Step step -> {
                 out.bool(false).blob(step.entry).varint(step.answers.size());
@@ -109,14 +115,20 @@ record History(String name, int format, long forgetAfterMillis, List<Event> even
     static List<History> read(Path file) throws IOException {
         try (InputStream zipped = new XZInputStream(Files.newInputStream(file))) {
             ByteReader in = new ByteReader(zipped.readAllBytes());
-            return list(in, () -> new History(in.text(), in.u8(), in.varint(), list(in, () -> readEvent(in))));
+            return list(in, () -> readOne(in));
         }
     }
 
-    private static Event readEvent(ByteReader in) {
+    private static History readOne(ByteReader in) {
+        String name = in.text();
+        int format = in.u8();
+        return new History(name, format, in.varint(), list(in, () -> readEvent(in, format)));
+    }
+
+    private static Event readEvent(ByteReader in, int format) {
         int group = in.natural();
         return in.bool()
-                ? new Snapshot(group, list(in, in::blob))
+                ? new Snapshot(group, list(in, in::blob), format >= FIRST_FORMAT_TO_ROLL ? in.i64() : 0)
                 : new Step(group, in.blob(), list(in, in::text), in.varint(), in.varint());
     }
 

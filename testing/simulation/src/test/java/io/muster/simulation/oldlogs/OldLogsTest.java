@@ -33,7 +33,7 @@ class OldLogsTest {
 
     static List<History> histories() throws IOException {
         List<History> histories = new ArrayList<>();
-        for (String format : List.of("1", "2", "3", "4", "5", "5-released")) {
+        for (String format : List.of("1", "2", "3", "4", "5", "5-released", "6")) {
             histories.addAll(History.read(Path.of("src/test/resources/old-logs/format-" + format + ".xz")));
         }
         return histories;
@@ -134,6 +134,11 @@ class OldLogsTest {
             assertThat(Replay.digestOf(replayed))
                     .as(() -> "replayed: " + onlyIn(replayed, loaded) + "\nloaded: " + onlyIn(loaded, replayed))
                     .isEqualTo(Replay.digestOf(loaded));
+            if (replay.format >= History.FIRST_FORMAT_TO_ROLL) {
+                assertThat(Replay.digestOf(replayed))
+                        .as("the digest that a replica of that release would compare with its own")
+                        .isEqualTo(snapshot.digest());
+            }
         }
         return loaded;
     }

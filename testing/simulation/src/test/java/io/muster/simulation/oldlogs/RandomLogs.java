@@ -98,7 +98,7 @@ final class RandomLogs {
         while (!(events.get(first) instanceof History.Snapshot snapshot)) {
             first++;
         }
-        logs.groups.load(0, snapshot.chunks());
+        logs.groups.load(0, snapshot.chunks(), snapshot.digest());
         for (History.Event event : events.subList(first + 1, events.size())) {
             switch (event) {
                 case History.Step step -> logs.groups.apply(0, step.entry());

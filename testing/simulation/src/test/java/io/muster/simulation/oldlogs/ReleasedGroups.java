@@ -134,15 +134,15 @@ final class ReleasedGroups {
         while (call(snapshot, "nextChunk") instanceof byte[] chunk) {
             chunks.add(chunk);
         }
-        load(group, chunks);
+        load(group, chunks, (long) call(snapshot, "digest"));
         return chunks;
     }
 
-    void load(int group, List<byte[]> chunks) {
+    void load(int group, List<byte[]> chunks, long digest) {
         Object restorer = call(factory, "restorer");
         chunks.forEach(chunk -> call(restorer, "add", (Object) chunk));
         states.put(group, call(restorer, "finish"));
-        history.events().add(new History.Snapshot(group, chunks));
+        history.events().add(new History.Snapshot(group, chunks, digest));
     }
 
     /** What the release's {@code restore} would send to load all these groups. */

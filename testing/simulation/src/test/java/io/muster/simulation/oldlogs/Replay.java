@@ -22,11 +22,13 @@ import java.util.stream.Stream;
 /** Groups that this release runs on a history's entries. */
 final class Replay {
     final Map<Integer, GroupState> states = new HashMap<>();
+    final int format;
 
     private final GroupState.Factory factory;
     private final CallRuns runs = new CallRuns();
 
     Replay(History history) {
+        format = history.format();
         factory = new GroupStates(
                         Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
                                 .toList(),
