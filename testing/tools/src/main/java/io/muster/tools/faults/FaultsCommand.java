@@ -7,6 +7,8 @@ import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Json;
 import io.muster.server.net.Address;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -49,6 +51,12 @@ public final class FaultsCommand implements Callable<Integer> {
             paramLabel = "PORT",
             description = "Each running scenario takes 48 ports from here up. Default: any that are free.")
     private @Nullable Integer port;
+
+    @Option(
+            names = "--previous",
+            paramLabel = "DIR",
+            description = "A built checkout of the previous release. Each cluster then has nodes of both releases.")
+    private @Nullable Path previous;
 
     @Option(names = "--json", description = "Prints one JSON object.")
     private boolean json;
@@ -94,13 +102,19 @@ public final class FaultsCommand implements Callable<Integer> {
         requireUsage(!isGiven("--cluster", "--rate", "--workers"), "--cluster, --rate and --workers go with --seconds");
         requireUsage(
                 port == null || (port > 0 && port < Address.MAX_PORT - 2000), "--port must leave 2,000 ports above it");
+        Releases releases = previous == null ? null : new Releases(previous);
+        requireUsage(
+                releases == null || Files.exists(releases.previousJar()),
+                "--previous must be a checkout in which `./muster` has been run, and " + previous + " is not");
         Set<Scenario> usual = shortForm ? Scenario.shortForm() : EnumSet.allOf(Scenario.class);
-        return new Suite(shortForm ? Size.SHORT : Size.FULL, seed, port)
+        return new Suite(shortForm ? Size.SHORT : Size.FULL, seed, port, releases)
                 .run(only.isEmpty() ? usual : EnumSet.copyOf(only), this::show);
     }
 
     private ScenarioReport observe(int length) throws InterruptedException {
-        requireUsage(!isGiven("--short", "--only", "--port"), "--short, --only and --port do not go with --seconds");
+        requireUsage(
+                !isGiven("--short", "--only", "--port", "--previous"),
+                "--short, --only, --port and --previous do not go with --seconds");
         requireUsage(length > 0 && rate > 0, "--seconds and --rate must be positive");
         requireUsage(workers > 0 && workers <= MOST_CONNECTIONS, "--workers must be from 1 to " + MOST_CONNECTIONS);
         requireUsage((long) length * rate <= MOST_CALLS, "a record can hold " + MOST_CALLS + " calls");

@@ -5,6 +5,7 @@ import io.muster.cli.local.NodeProcess;
 import io.muster.faults.net.Proxy;
 import io.muster.server.NodeLocation;
 import io.muster.server.net.Address;
+import io.muster.tools.faults.Releases.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,11 +27,18 @@ final class NodeMachine {
     private @Nullable Proxy proxy;
     private boolean meantToRun;
 
+    /** In a mixed cluster: what it runs at its next start, and whether it changes to the other at each start. */
+    private Release release;
+
+    private boolean alternates;
+
     NodeMachine(Rig rig, int index, int firstPort) {
         this.rig = rig;
         this.index = index;
         this.firstPort = firstPort;
         disk = new NodeDisk(process().data());
+        release = index % 3 == 1 ? Release.CURRENT : Release.PREVIOUS;
+        alternates = index % 3 == 0;
     }
 
     /** Where clients and peers reach it. */
@@ -65,12 +73,25 @@ final class NodeMachine {
         meantToRun = false;
     }
 
+    /** It runs this release from its next start on. */
+    void install(Release chosen) {
+        release = chosen;
+        alternates = false;
+    }
+
     void start() throws IOException {
         Hardware hardware = rig.hardware();
         List<String> jvmFlags = new ArrayList<>(JvmFlags.forOneOf(hardware.nodes(), true));
         int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_CORES);
         jvmFlags.addAll(List.of("-Xms128m", "-Xmx" + hardware.heapMib() + "m", "-XX:ActiveProcessorCount=" + cores));
         jvmFlags.addAll(rig.jvmFlags());
+        Releases releases = rig.releases();
+        if (releases != null) {
+            jvmFlags.addAll(List.of(
+                    "-cp", releases.classPathOfNode(release, process().data().resolveSibling("classes"))));
+            rig.log(this + " runs the release " + release);
+            release = alternates ? release.other() : release;
+        }
         List<String> nodeFlags = new ArrayList<>(List.of(
                 "--cluster-id=" + rig.clusterId(),
                 "--advertise=" + address(),

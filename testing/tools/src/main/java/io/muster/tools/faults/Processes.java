@@ -14,24 +14,30 @@ final class Processes {
     /** For a JVM that ends too soon to gain from the optimizing compiler. */
     static final List<String> BRIEF_JVM = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx128m");
 
+    private static final String OWN_CLASS_PATH = System.getProperty("java.class.path");
+
     record Outcome(int status, String output) {}
 
     private Processes() {}
 
     /** The command line that runs {@code muster} in a new JVM. */
     static List<String> muster(List<String> jvmFlags, List<String> arguments) {
-        return java(jvmFlags, "io.muster.tools.ToolsCommand", arguments);
+        return muster(OWN_CLASS_PATH, jvmFlags, arguments);
+    }
+
+    static List<String> muster(String classPath, List<String> jvmFlags, List<String> arguments) {
+        return java(classPath, jvmFlags, "io.muster.tools.ToolsCommand", arguments);
     }
 
     static List<String> java(List<String> jvmFlags, Class<?> main, List<String> arguments) {
-        return java(jvmFlags, main.getName(), arguments);
+        return java(OWN_CLASS_PATH, jvmFlags, main.getName(), arguments);
     }
 
-    private static List<String> java(List<String> jvmFlags, String main, List<String> arguments) {
+    private static List<String> java(String classPath, List<String> jvmFlags, String main, List<String> arguments) {
         return Stream.of(
                         List.of(ThisProgram.JAVA, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData"),
                         jvmFlags,
-                        List.of("-cp", System.getProperty("java.class.path"), main),
+                        List.of("-cp", classPath, main),
                         arguments)
                 .flatMap(List::stream)
                 .toList();

@@ -7,6 +7,8 @@ import io.muster.client.Muster;
 import io.muster.faults.net.Switchboard;
 import io.muster.server.Founding;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.IOStream;
 import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of real processes on this machine, made to be mistreated. */
 final class Rig {
@@ -25,6 +28,7 @@ final class Rig {
 
     private final Hardware hardware;
     private final List<String> jvmFlags;
+    private final @Nullable Releases releases;
     private final Path folder;
     private final int firstPort;
     private final Consumer<String> log;
@@ -34,7 +38,14 @@ final class Rig {
     private final List<String> deaths = new CopyOnWriteArrayList<>();
     private int portsTaken;
 
-    Rig(Hardware hardware, List<String> jvmFlags, Path folder, int firstPort, Consumer<String> log) {
+    Rig(
+            Hardware hardware,
+            List<String> jvmFlags,
+            @Nullable Releases releases,
+            Path folder,
+            int firstPort,
+            Consumer<String> log) {
+        this.releases = releases;
         this.hardware = hardware;
         this.jvmFlags = jvmFlags;
         this.folder = folder;
@@ -52,9 +63,27 @@ final class Rig {
             if (hardware.diskMib() > 0) {
                 machine.disk().mount(hardware.diskMib());
             }
-            founding.write(machine.process().data(), machine.location().address());
+            if (releases == null) {
+                founding.write(machine.process().data(), machine.location().address());
+            } else {
+                initWithPrevious(releases, machine);
+            }
         }
         start(machines);
+    }
+
+    private void initWithPrevious(Releases both, NodeMachine founder) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(
+                "init",
+                "--cluster-id=" + clusterId,
+                "--data=" + founder.process().data(),
+                "--address=" + founder.address()));
+        machines.forEach(
+                each -> arguments.add("--members=" + each.address() + (each.zone() == null ? "" : "@" + each.zone())));
+        Processes.Outcome outcome = Processes.run(both.previousCommand(Processes.BRIEF_JVM, arguments));
+        if (outcome.status() != 0) {
+            throw new IOException("the previous release could not prepare " + founder + ": " + outcome.output());
+        }
     }
 
     /** Puts an empty cluster in this one's place, with its id and its founders' addresses. */
@@ -66,7 +95,7 @@ final class Rig {
 
     /** A cluster of one node beside this one, yet to be founded. */
     Rig another(Path otherFolder) {
-        Rig other = new Rig(hardware.withNodes(1), jvmFlags, otherFolder, takePorts(), log);
+        Rig other = new Rig(hardware.withNodes(1), jvmFlags, null, otherFolder, takePorts(), log);
         Runtime.getRuntime().addShutdownHook(new Thread(other::dismantle));
         return other;
     }
@@ -182,6 +211,19 @@ final class Rig {
         deaths.add(machine + " exited; see " + machine.process().log());
     }
 
+    /** What nodes have logged of replicas that differed. Unlike their counts of that, it outlasts a restart. */
+    List<String> loggedDifferences() throws IOException {
+        List<String> found = new ArrayList<>();
+        for (NodeMachine machine : machines) {
+            if (Files.exists(machine.process().log())) {
+                Files.readAllLines(machine.process().log(), StandardCharsets.ISO_8859_1).stream()
+                        .filter(line -> line.contains("ERROR DigestAudit"))
+                        .forEach(line -> found.add(machine + ": " + line));
+            }
+        }
+        return found;
+    }
+
     /** Kills the nodes and frees their disks. Their logs stay. */
     synchronized void dismantle() {
         for (NodeMachine machine : machines) {
@@ -197,6 +239,12 @@ final class Rig {
 
     List<String> jvmFlags() {
         return jvmFlags;
+    }
+
+    /** Null unless the cluster is one of the previous release, in which some nodes may run this one. */
+    @Nullable
+    Releases releases() {
+        return releases;
     }
 
     Path folder() {

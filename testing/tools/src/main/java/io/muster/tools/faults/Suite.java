@@ -37,11 +37,18 @@ final class Suite {
     private final Size size;
     private final long seed;
     private final @Nullable Integer firstPort;
+    private final @Nullable Releases releases;
     private final Set<Integer> portBlocksInUse = ConcurrentHashMap.newKeySet();
 
     record Summary(boolean passed, long seed, List<ScenarioReport> scenarios) {}
 
     Suite(Size size, long seed, @Nullable Integer firstPort) {
+        this(size, seed, firstPort, null);
+    }
+
+    /** With two releases, every cluster is mixed. */
+    Suite(Size size, long seed, @Nullable Integer firstPort, @Nullable Releases releases) {
+        this.releases = releases;
         this.size = size;
         this.seed = seed;
         this.firstPort = firstPort;
@@ -94,6 +101,7 @@ final class Suite {
             Rig rig = new Rig(
                     hardware,
                     size.jvmFlags(),
+                    releases,
                     folder,
                     takePorts(),
                     event -> events.println(Instant.now() + " " + event));
@@ -121,6 +129,9 @@ final class Suite {
                 new ArrayList<>(List.of("faults", "--json", "--only=" + scenario, "--seed=" + seed, "--port=" + port));
         if (size.equals(Size.SHORT)) {
             arguments.add("--short");
+        }
+        if (releases != null) {
+            arguments.add("--previous=" + releases.previousCheckout());
         }
         Path output = Files.createTempFile("muster-report-", ".json");
         List<String> flags = new ArrayList<>(RECORDER_FLAGS);

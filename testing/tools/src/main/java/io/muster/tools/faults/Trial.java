@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.Uncheck;
 
 /** One run of a scenario: what its script works with, and the verdict on it. */
 final class Trial {
@@ -86,6 +87,9 @@ final class Trial {
         }
         long seconds = Duration.ofNanos(recorder.now()).toSeconds();
         note(PROGRESS, "no node exits by itself", rig.deaths());
+        if (rig.releases() != null) {
+            note("P1 P2", "the two releases' replicas never differ", Uncheck.get(rig::loggedDifferences));
+        }
         List<Exchange> record = recorder.exchanges();
         note(
                 PROGRESS,
