@@ -13,7 +13,7 @@ final class EveryMethod {
             useEveryMethod(client);
             client.step("once").counter("steps").incrementAndGet();
             client.tasks("tasks", 1).run(task -> task.counter("steps").add(1));
-            client.queue("queue").confirm(client.queue("queue").receive().lease());
+            client.queue("queue").take();
             client.counter("steps").incrementAndGet();
         }
         try (Muster client = builder.clientName("checkpointed").connect()) {

@@ -150,7 +150,7 @@ def test_a_chain_whose_caller_is_cancelled_just_as_it_ends_can_be_repeated(run):
         (lambda chain: chain.object("$namespaces", "all").call("drop", "night"), RuntimeError),
         (lambda chain: chain.value("model").wait(limit=1), RuntimeError),
         (lambda chain: chain.queue("jobs").take(), RuntimeError),
-        (lambda chain: chain.semaphore("lock").release(1), RuntimeError),
+        (lambda chain: chain.semaphore("lock").release(1), DidNotHappenError),
         (lambda chain: chain.value("odd").set(object()), DidNotHappenError),
         (lambda chain: [chain.counter("sum").add() for _ in range(1024)], DidNotHappenError),
         (lambda chain: [chain.value(name).set(bytes(33 << 20)) for name in "ab"], DidNotHappenError),

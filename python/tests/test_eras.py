@@ -1,13 +1,11 @@
 """A client holds a result from a new era until it knows that nothing which it saw is lost."""
 
-import multiprocessing
 import pickle
 import random
 
 import pytest
 from scripted_node import scripted
 
-from muster._engine.engine import Engine
 from muster._engine.eras import Era, EraRange, EraWatch, Question, SeenEras
 from muster._wire import frames
 from muster._wire.primitives import Reader, varint
@@ -112,43 +110,4 @@ def test_a_checkpoint_is_sent_only_once_the_groups_that_its_run_used_have_been_j
     assert node.calls[-1][1].endswith(check)
 
     node.send(frames.frame(frames.ERA_END, OLD.encode() + NEW.encode() + varint(10)))
-    assert b"store" in node.calls[-1][1]
-
-
-NO_WAY_BACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pickled copy cannot reach its original")
-
-
-@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
-@pytest.mark.parametrize("has_seen_new_era", [False, True])
-@pytest.mark.parametrize("place", ["in a fork", pytest.param("in a pickled copy", marks=NO_WAY_BACK)])
-def test_and_so_have_those_that_its_copies_used(monkeypatch, place, has_seen_new_era):
-    def reach(era, index):
-        source = varint(0) + varint(4) + era.encode() + UNSEEN.encode() + varint(99)
-        node.send(frames.frame(frames.REACHED, varint(1) + source + varint(index)))
-
-    def get_results(engine):
-        for index in 9, 12, 10:
-            engine.seen_eras.note(EraRange(0, 4, OLD), index)
-
-    client, node = scripted(monkeypatch, name="ada")
-    client.step("first").counter("trees").add()
-    original = client._session.driver().engine
-    if has_seen_new_era:
-        reach(NEW, 3)
-    node.reply(1)
-    if place == "in a fork":
-        child = multiprocessing.get_context("fork").Process(target=lambda: get_results(original.successor()))
-        child.start()
-        child.join()
-    else:
-        get_results(Engine(pickle.loads(pickle.dumps(original.settings_for_copy()))).successor())
-
-    client.checkpoint(b"1")
-    check = frames.operation(frames.target("$turns", "ada"), "check-eras", (0, 4))
-    assert node.calls[-1][1].endswith(check)
-    reach(NEW, 0)
-    node.reply()
-    for end in 11, 12:
-        assert node.calls[-1][1].endswith(check)
-        node.send(frames.frame(frames.ERA_END, OLD.encode() + NEW.encode() + varint(end)))
     assert b"store" in node.calls[-1][1]

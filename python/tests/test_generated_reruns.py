@@ -21,7 +21,7 @@ from muster._engine.calls import Call
 from muster._wire import frames
 from muster._wire.frames import Result
 
-NUMBERED = ["add", "claim", "read", "limited wait", "arrive", "chain", "broken chain", "take", "poll", "receive"]
+NUMBERED = ["add", "claim", "read", "limited wait", "arrive", "chain", "broken chain", "take", "poll"]
 KINDS = [*NUMBERED, "step", "step take", "tasks"]
 LARGEST = (1 << 63) - 1
 #: A killed run's lease outlives the test, so there are items to spare.
@@ -45,9 +45,9 @@ class Worker:
 
     def check_effects(self, program: list[Part]) -> None:
         for kind, tag in program:
-            adds = {"add": 1, "step": 1, "broken chain": 1, "tasks": 2, "chain": 2, "receive": 1}.get(kind, 0)
+            adds = {"add": 1, "step": 1, "broken chain": 1, "tasks": 2, "chain": 2}.get(kind, 0)
             assert self.driver.counter(f"{self.name}/{tag}").get() == adds, (self.name, kind)
-        taken = [self.results[part] for part in program if part.kind in ("take", "step take", "receive")]
+        taken = [self.results[part] for part in program if part.kind in ("take", "step take")]
         assert len(set(taken)) == len(taken) == ITEMS - self.driver.queue(f"{self.name}/jobs").size()
 
 
@@ -102,11 +102,14 @@ class Run:
                 await outcome(self.me.checkpoint(b"%d" % place))
             if self.draw.random() < 0.2:
                 await outcome(self.me.unrecorded().counter("shared").get())
+            if self.draw.random() < 0.2:  # The refusal uses no number and no key.
+                with pytest.raises(muster.MusterError, match=r"cannot hold a lease|killed"):
+                    await outcome(self._jobs(self.draw.choice([self.me, self.me.step("lease")])).receive())
             part = program[place]
             try:
                 result = await getattr(self, part.kind.replace(" ", "_"))(f"{self.worker.name}/{part.tag}", part.tag)
             except muster.MusterError as error:
-                if error.status not in (Status.NO_ROOM, Status.LEASE_LOST):
+                if error.status is not Status.NO_ROOM:
                     raise
             else:
                 assert self.worker.results.setdefault(part, result) == result, (self.worker.name, part)
@@ -168,12 +171,6 @@ class Run:
         nothing = await outcome(self.me.queue(f"{own}/late").poll())
         self.worker.driver.queue(f"{own}/late").put(1)
         return nothing
-
-    async def receive(self, own: str, _tag: int) -> object:
-        delivery = await outcome(self._jobs(self.me).receive())
-        await outcome(self.me.step(own).counter(own).add())
-        await outcome(self._jobs(self.me).confirm(delivery.lease))
-        return delivery.value
 
     async def step(self, own: str, _tag: int) -> object:
         return await outcome(self.me.step(own).counter(own).add())

@@ -5,6 +5,7 @@ import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from conftest import eventually, fails_with, lacks, output_of, python
@@ -20,11 +21,10 @@ def lease_is_lost():
     return fails_with(DidNotHappenError, Status.LEASE_LOST)
 
 
-@pytest.mark.parametrize("name", [None, "ada"])
-def test_a_block_confirms_its_item_by_ending_normally_and_else_returns_it_to_its_place(run, client, name):
+def test_a_block_confirms_its_item_by_ending_normally_and_else_returns_it_to_its_place(run, client):
     for item in "ab":
         client.queue("jobs").put(item)
-    with muster.Client(namespace=run, name=name) as worker:
+    with muster.Client(namespace=run) as worker:
         jobs = worker.queue("jobs")
         with pytest.raises(KeyError), jobs.receive() as item:
             raise KeyError(item)
@@ -53,14 +53,13 @@ def test_so_does_an_asynchronous_block(run):
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("name", [None, "ada"])
-def test_a_block_that_is_cancelled_at_any_moment_keeps_no_lease(run, client, name):
+def test_a_block_that_is_cancelled_at_any_moment_keeps_no_lease(run, client):
     async def consume(jobs):
         async with jobs.receive() as item:
             seen.add(item)
 
     async def main():
-        async with muster.AsyncClient(namespace=run, name=name) as worker:
+        async with muster.AsyncClient(namespace=run) as worker:
             company = asyncio.ensure_future(worker.unrecorded().value("never").wait())
             for steps in range(40):
                 client.queue("jobs").put(steps)
@@ -129,31 +128,69 @@ def test_a_block_whose_lease_expired_says_so(client):
         assert client.semaphore("lock").acquire() > lease
 
 
-def test_a_named_client_cannot_acquire_and_is_told_what_to_write(run):
+def calls_on_leases(view, item, permit):
+    jobs, lock = view.queue("jobs"), view.semaphore("lock")
+    by_name = view.object("queue", "jobs")
+    return [
+        *(jobs.receive, lock.acquire, lock.try_acquire, lock.hold),
+        *(partial(method, item) for method in (jobs.confirm, jobs.release, jobs.renew)),
+        *(partial(method, permit) for method in (lock.release, lock.renew)),
+        partial(by_name.wait, "receive"),
+        partial(by_name.call, "try-receive", bytes(16)),
+        partial(by_name.call, "let-go", item),
+    ]
+
+
+@pytest.mark.parametrize("kind", [muster.Client, muster.AsyncClient])
+def test_a_named_client_holds_no_lease_and_its_refusal_changes_nothing(run, client, kind):
+    async def outcome(result):
+        return await result if hasattr(result, "__await__") else result
+
+    async def work(asks_for_leases):
+        ada = kind(namespace=run, name="ada")
+        views = (ada, ada.step("lease"), ada.with_sequence(1), ada.unrecorded()) if asks_for_leases else ()
+        for call in (call for view in views for call in calls_on_leases(view, item, permit)):
+            with pytest.raises(DidNotHappenError, match=r"BAD_ARGUMENT: .* cannot hold a lease.* use take or tasks"):
+                await outcome(call())
+        try:
+            return await outcome(ada.queue("jobs").take())
+        finally:
+            await outcome(getattr(ada, "aclose", ada.close)())
+
+    for job in "abc":
+        client.queue("jobs").put(job)
+    client.semaphore("lock").init(2)
+    item, permit = client.queue("jobs").receive().lease, client.semaphore("lock").acquire()
+    assert [asyncio.run(work(asks_for_leases)) for asks_for_leases in (True, False)] == ["b", "b"]
+    assert (client.queue("jobs").peek(), client.semaphore("lock").available()) == ("c", 1)
+    assert (client.queue("jobs").confirm(item), client.semaphore("lock").release(permit)) == (True, True)
+
+
+def test_nor_does_it_in_a_chain_or_during_tasks(run):
     with muster.Client(namespace=run, name="ada") as ada:
-        for view in (ada, ada.step("lock"), ada.unrecorded()):
-            with pytest.raises(DidNotHappenError, match="compare-and-set"):
-                view.semaphore("lock").acquire()
+        with pytest.raises(DidNotHappenError, match="cannot hold a lease"), ada.chain() as chain:  # noqa: PT012
+            chain.counter("c").add()
+            chain.queue("jobs").confirm(1)
+        for task in ada.tasks("t", 1):
+            with task, pytest.raises(DidNotHappenError, match="cannot hold a lease"):
+                ada.step("job").queue("jobs").receive()
+        assert ada.counter("c").get() == 0
 
 
-def test_a_rerun_receives_the_same_items_though_it_saves_a_checkpoint_inside_a_block(run, client):
-    def work(saves):
-        with muster.Client(namespace=run, name="ada") as ada:
-            seen = ada.resume() or b""
-            while len(seen) < 2:
-                with ada.queue("jobs").receive() as item:
-                    if saves:
-                        ada.checkpoint(seen)
-                    with pytest.raises(RuntimeError, match="step key"):
-                        ada.counter("c").add()
-                    ada.step(item.decode()).counter("c").add()
-                seen += item
-            return seen
+def test_a_step_that_is_keyed_by_its_item_counts_once_though_its_holder_fails(run, client):
+    def count(fails):
+        with muster.Client(namespace=run, name="counts") as named, client.queue("jobs").receive() as item:
+            named.step(f"count/{item}").map("seen").merge(item, 1)
+            if fails:
+                raise KeyError(item)
 
-    for item in (b"a", b"b", b"c"):
+    for item in "ab":
         client.queue("jobs").put(item)
-    assert [work(False), work(True), work(False)] == [b"ab"] * 3
-    assert (client.counter("c").get(), client.queue("jobs").size()) == (2, 1)
+    for _ in "ab":
+        with pytest.raises(KeyError):
+            count(fails=True)
+        count(fails=False)
+    assert (client.map("seen").all(), client.queue("jobs").size()) == ({"a": 1, "b": 1}, 0)
 
 
 def test_a_take_that_a_delete_ended_does_so_in_every_run(run, client):
@@ -168,40 +205,6 @@ def test_a_take_that_a_delete_ended_does_so_in_every_run(run, client):
         eventually(lambda: has_waiter(client, "ended"))
         client.queue("ended").delete()
     assert first.result() == work() == 1
-
-
-def test_an_item_goes_back_if_a_twin_found_none_at_that_call(run, client):
-    client.queue("jobs").put("a")
-    with muster.Client(namespace=run, name="ada") as one, muster.Client(namespace=run, name="ada") as twin:
-        with lease_is_lost(), one.queue("jobs").receive(limit=0):
-            assert twin.queue("jobs").receive(limit=0).value is None
-        with fails_with(muster.OutcomeUnknownError, Status.SUPERSEDED):
-            one.queue("jobs").receive(limit=0)
-        assert (one.resume(), one.queue("jobs").receive(limit=0).value) == (None, None)
-    assert client.queue("jobs").poll() == "a"
-
-
-@pytest.mark.parametrize("is_step", [False, True])
-def test_a_named_confirm_whose_outcome_is_unknown_can_be_repeated(run, client, proxy, is_step):
-    def work(loses_reply):
-        with muster.Client(proxy.address, nodes="only-given", namespace=run, name="ada") as ada:
-            jobs = (ada.step("job") if is_step else ada).queue("jobs")
-            job = jobs.receive()
-            if loses_reply:
-                proxy.lose_replies = True
-                with fails_with(muster.OutcomeUnknownError, Status.NO_ANSWER):
-                    ada.with_deadline(1).queue("jobs").confirm(job.lease)
-                eventually(lambda: client.queue("jobs").size() == 1)
-                proxy.cut()
-            assert jobs.confirm(job.lease)
-            with pytest.raises(RuntimeError, match="holds no item"):
-                jobs.confirm(job.lease)
-            return job.value, ada.counter("done").add()
-
-    for item in "ab":
-        client.queue("jobs").put(item)
-    assert work(True) == work(False) == ("a", 1)
-    assert list(iter(client.queue("jobs").poll, None)) == ["b"]
 
 
 HOLDER = """

@@ -67,8 +67,7 @@ def test_a_java_worker_rerun_in_python_makes_the_same_calls(cluster, run):
         use_every_method(client)
         assert client.step("once").counter("steps").add() == 1
         client.tasks("tasks", 1).run(lambda task: task.counter("steps").add())
-        with client.queue("queue").receive() as item:
-            assert item == "c"
+        assert client.queue("queue").take() == "c"
         assert client.counter("steps").add() == 3
     with muster.Client(namespace=run, name="checkpointed") as client:
         assert client.resume() == b"\7"

@@ -142,11 +142,10 @@ def test_the_closer_is_not_given_an_item_that_a_repeat_has_fetched(kind):
 
 @pytest.mark.parametrize("ttl", [None, HOUR])
 @pytest.mark.parametrize("method", ["confirm", "release", "renew"])
-@pytest.mark.parametrize("kind", ["unnamed", "numbered", "step"])
-def test_a_lease_stays_with_its_holder_or_is_ended_or_is_reported(kind, method, ttl):
+def test_a_lease_stays_with_its_holder_or_is_ended_or_is_reported(method, ttl):
     for (fails_at, loses, events), is_unsent in itertools.product(stories(2), [False, True]):
-        world = World(None if kind == "unnamed" else "ada", None, loses)
-        jobs = view_of(world, kind).queue("jobs")
+        world = World(None, None, loses)
+        jobs = view_of(world, "unnamed").queue("jobs")
         jobs.receive(ttl=ttl)
         world.serve()
         world.fails_at = world.calls_seen + fails_at

@@ -54,13 +54,6 @@ def test_a_copy_presents_the_token_that_its_pickle_holds(tmp_path, monkeypatch):
     assert copied(client).run_token(run) == client.run_token(run) != old
 
 
-def test_a_named_clients_copy_cannot_take_its_numbers_but_can_use_steps(run):
-    with muster.Client(namespace=run, name="parent") as named, copied(named) as copy:
-        with pytest.raises(RuntimeError, match="numbers its calls"):
-            copy.counter("c").add()
-        assert copied(named.step("one").counter("c")).add() == named.step("one").counter("c").add() == 1
-
-
 def test_an_asyncio_client_is_copied_too(run):
     async def add():
         async with muster.AsyncClient(namespace=run) as client, copied(client) as copy:

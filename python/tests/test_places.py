@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import eventually, fails_with
-from test_closing import has_waiter
 from test_traces import ScriptedClient, answer, request
 
 import muster
@@ -29,7 +28,7 @@ def status_of(call, *arguments):
         return error.status.name
 
 
-@pytest.mark.parametrize("way", ["steps", "loops", "receives"])
+@pytest.mark.parametrize("way", ["steps", "loops", "takes"])
 def test_a_slow_runs_checkpoint_does_not_replace_a_later_one(run, client, way):
     def work(each, trees):
         for tree in trees:
@@ -39,8 +38,7 @@ def test_a_slow_runs_checkpoint_does_not_replace_a_later_one(run, client, way):
                 each.tasks(f"tree-{tree}", 1).run(lambda task: None)
             else:
                 client.queue("jobs").put(tree)
-                with each.step(f"tree-{tree}").queue("jobs").receive():
-                    pass
+                each.step(f"tree-{tree}").queue("jobs").take()
 
     with worker(run) as ahead, worker(run) as behind, worker(run) as third:
         work(ahead, range(8))
@@ -59,7 +57,7 @@ def test_a_slow_runs_checkpoint_does_not_replace_a_later_one(run, client, way):
         assert behind.resume() == b"9"
 
 
-def job(me, driver, tag, draw, is_rerun):
+def job(me, driver, tag, draw):
     """Yields wherever another job may go on, and returns all that it was told."""
     told, queue = [], f"{tag}/jobs"
     if draw.random() < 0.3:
@@ -68,18 +66,12 @@ def job(me, driver, tag, draw, is_rerun):
                 yield
     for place in range(draw.randrange(4)):
         told.append(me.step(f"{tag}/add {place}").counter("shared").add())
-        for fate in [*draw.sample(["release", "lose and release", "lose"], draw.randrange(3)), "confirm"]:
-            driver.queue(queue).put(driver.counter("items").add())
+        for attempt in range(draw.randrange(3)):
+            if draw.random() < 0.7:
+                driver.queue(queue).put(driver.counter("items").add())
             yield
-            item = me.step(f"{tag}/receive {place}").queue(queue).receive()
+            told.append(me.step(f"{tag}/poll {place} {attempt}").queue(queue).poll())
             yield
-            told += item.value, me.step(f"{tag}/inside {place} {fate}").counter("shared").add()
-            told.append(me.queue(queue).renew(item.lease))
-            if fate.startswith("lose") and not is_rerun:
-                driver.queue(queue).release(item.lease)
-            yield
-            told.append(status_of(getattr(me.queue(queue), "release" if "release" in fate else "confirm"), item.lease))
-            driver.queue(queue).poll()
     return told
 
 
@@ -90,7 +82,7 @@ def test_every_schedule_of_concurrent_jobs_gets_the_original_results(run, client
         with worker(run) as me:
             for stage in range(int(me.resume() or 0), 3):
                 tags = [f"{stage}-{number}" for number in range(3)]
-                jobs = {tag: job(me, client, tag, random.Random(f"{seed} {tag}"), attempt) for tag in tags}
+                jobs = {tag: job(me, client, tag, random.Random(f"{seed} {tag}")) for tag in tags}
                 while jobs:
                     tag = schedule.choice(list(jobs))
                     try:
@@ -176,20 +168,6 @@ def test_a_late_twin_may_save_the_checkpoint_from_which_a_rerun_went_on(run, is_
     assert call_after_step_and_loop(run, "resumes") == 1
 
 
-def test_a_step_may_come_while_a_receive_waits_in_one_run_and_holds_its_item_in_another(run, client):
-    with worker(run) as first, ThreadPoolExecutor() as pool:
-        waiting = pool.submit(first.queue("jobs").receive)
-        eventually(lambda: has_waiter(client, "jobs"))
-        first.step("beside").counter("c").add()
-        client.queue("jobs").put("a")
-        first.queue("jobs").confirm(waiting.result().lease)
-        first.counter("ends").add()
-    with worker(run) as rerun:
-        with rerun.queue("jobs").receive():
-            rerun.step("beside").counter("c").add()
-        assert rerun.counter("ends").add() == 1
-
-
 def test_a_late_twin_cannot_replace_a_checkpoint_that_came_before_another_threads_step(run):
     with worker(run) as ahead, worker(run) as late:
         for state in b"1", b"2":
@@ -241,82 +219,12 @@ def test_a_run_that_repeats_the_step_of_a_twins_task_is_still_ahead(run):
         assert late.resume() == b"3"
 
 
-def test_a_keyed_receive_in_a_task_is_not_expected_of_a_rerun(run, client):
-    def body(task):
-        with me.step("job").queue("jobs").receive():
-            pass
-
+def test_a_keyed_take_in_a_task_is_not_expected_of_a_rerun(run, client):
     client.queue("jobs").put("a")
     for _ in range(2):
         with worker(run) as me:
-            me.tasks("t", 1).run(body)
+            me.tasks("t", 1).run(lambda task, me=me: me.step("job").queue("jobs").take())
             assert me.counter("ends").add() == 1
-
-
-def test_a_key_that_is_used_again_keeps_its_attempts_across_a_checkpoint(run, client):
-    for item in "ab":
-        client.queue("jobs").put(item)
-    for _ in range(2):
-        with worker(run) as me:
-            jobs = me.step("job").queue("jobs")
-            if me.resume() is None:
-                jobs.release(jobs.receive().lease)
-                assert client.queue("jobs").poll() == "a"
-                me.checkpoint(b"tried")
-            with jobs.receive() as item:
-                assert item == "b"
-
-
-def test_a_rerun_gets_a_released_item_that_only_a_step_followed(run, client):
-    for item in "ab":
-        client.queue("jobs").put(item)
-    for _ in range(2):
-        with worker(run) as me:
-            job = me.queue("jobs").receive()
-            me.queue("jobs").release(job.lease)
-            assert (job.value, me.step("tried").counter("tried").add()) == ("a", 1)
-        client.queue("jobs").poll()
-
-
-def test_a_reruns_release_is_told_that_the_lease_was_lost(run, client):
-    client.queue("jobs").put("a")
-    for is_rerun in False, True:
-        with worker(run) as me:
-            lease = me.queue("jobs").receive().lease
-            if not is_rerun:
-                client.queue("jobs").release(lease)
-            assert (status_of(me.queue("jobs").release, lease), me.counter("ends").add()) == ("LEASE_LOST", 1)
-
-
-@pytest.mark.parametrize("ttl", [None, 600])
-def test_a_worker_goes_on_after_it_has_dropped_a_receive_unread(run, client, ttl):
-    client.queue("jobs").put("a")
-    for _ in range(2):
-        with worker(run) as me:
-            me.queue("jobs").receive(ttl=ttl, limit=5)
-            assert (me.counter("ends").add(), me.resume()) == (1, None)
-
-
-def test_a_confirm_that_is_refused_leaves_its_item_with_the_holder(run, client):
-    client.queue("jobs").put("a")
-    with ThreadPoolExecutor() as pool, worker(run) as me:
-        lease = me.queue("jobs").receive().lease
-        wait = pool.submit(me.step("model").value("awaited model").wait)
-        eventually(lambda: has_waiter(client, "awaited model"))
-        with pytest.raises(RuntimeError, match="cannot queue behind"):
-            me.queue("jobs").confirm(lease)
-        assert client.queue("jobs").take(limit=0.3) is None
-        client.value("awaited model").set(1)
-        assert (wait.result(), me.queue("jobs").confirm(lease)) == (1, True)
-
-
-def test_a_chosen_number_on_a_lease_must_be_that_of_its_receive(run, client):
-    client.queue("jobs").put("a")
-    with worker(run) as me:
-        lease = me.with_sequence(1).queue("jobs").receive().lease
-        for method in "renew", "release", "confirm":
-            assert status_of(getattr(me.with_sequence(2).queue("jobs"), method), lease) == "BAD_ARGUMENT"
-        assert me.with_sequence(1).queue("jobs").confirm(lease)
 
 
 class Script:
@@ -358,14 +266,14 @@ def test_a_steps_lost_confirm_leaves_a_numbered_call_in_doubt(script):
     script.client.counter("progress").add()
     script.reply("OK", "1")
     script.reply("NO_ROOM")
-    script.client.step("job").queue("jobs").receive()
+    script.client.step("job").queue("jobs").take()
     script.reply("LEASE_LOST")
     script.reply("OK", "7,job")
-    script.client.queue("jobs").confirm(7)
     script.reply("LEASE_LOST")
+    script.reply("OK", "8,job")
+    assert script.reply("OK", "8,job").words == "ada/job queue jobs confirm-take 8"
     script.client.counter("trees").add()
-    assert script.reply("OK", "7,job,true").words == "ada/job queue jobs confirm-take [7 job true]"
-    assert script.sent().words == "ada[1 1 0] counter trees add 1"
+    assert script.sent().words == "ada[1 1 0 ca09] counter trees add 1"
 
 
 def test_a_checkpoint_whose_call_has_expired_is_sent_again_with_its_serial(script):

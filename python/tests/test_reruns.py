@@ -2,8 +2,6 @@ import asyncio
 import contextlib
 import gc
 import itertools
-import multiprocessing
-import pickle
 import sys
 import time
 import uuid
@@ -16,7 +14,6 @@ from conftest import eventually, fails_with
 import muster
 from muster import OutcomeUnknownError, Status
 from muster._engine.named_takes import StepTake
-from muster._engine.release_notes import ReleaseNotes
 from muster._wire.frames import Result
 
 
@@ -341,82 +338,6 @@ def test_a_worker_that_moves_while_its_connection_works_keeps_its_turn(run):
         assert program_of(mover).turn == 1
 
 
-def test_a_rerun_gets_an_item_that_its_first_run_released(run, client):
-    client.queue("jobs").put("too hard")
-    for _ in range(2):
-        with worker(run) as each:
-            job = each.queue("jobs").receive()
-            assert job.value == "too hard"
-            each.queue("jobs").release(job.lease)
-            assert each.counter("failures").add() == 1
-        client.queue("jobs").delete()
-    with worker(run) as taker, diverges():
-        taker.queue("jobs").take()
-
-
-def test_a_rerun_gets_the_items_that_were_released_or_lost_among_those_that_were_confirmed(run, client):
-    def work(is_rerun):
-        seen = []
-        with worker(run) as each:
-            for fate in ("released", "confirmed", "lost", "confirmed", "released"):
-                each.step(f"before {len(seen)}").counter("steps").add()
-                job = each.queue("jobs").receive()
-                seen.append(job.value.pop())
-                if fate == "lost" and not is_rerun:
-                    client.queue("jobs").release(job.lease)
-                lost = fails_with(muster.DidNotHappenError, Status.LEASE_LOST)
-                with lost if fate == "lost" else contextlib.nullcontext():
-                    getattr(each.queue("jobs"), "release" if fate == "released" else "confirm")(job.lease)
-                if is_rerun:
-                    each.checkpoint(b"anywhere")
-            assert each.counter("ends").add() == 1
-        return seen
-
-    for name in "abc":
-        client.queue("jobs").put([name])
-    assert work(is_rerun=False) == work(is_rerun=True) == list("aabbc")
-    assert client.queue("jobs").size() == 1
-
-
-def test_the_rerun_of_a_worker_that_died_of_an_item_receives_it_afresh(run, client):
-    client.queue("jobs").put("job")
-    with pytest.raises(MemoryError), worker(run) as first, first.queue("jobs").receive():
-        raise MemoryError
-    with worker(run) as rerun, rerun.queue("jobs").receive() as job:
-        assert job == "job"
-    assert client.queue("jobs").size() == 0
-
-
-def test_a_run_cannot_pass_an_item_that_its_twin_confirmed_where_it_released_another(run, client):
-    for job in "ab":
-        client.queue("jobs").put(job)
-    with worker(run) as one, worker(run) as twin:
-        released = one.queue("jobs").receive()
-        with twin.queue("jobs").receive():
-            one.queue("jobs").release(released.lease)
-        for call in one.counter("after").add, one.queue("jobs").receive:
-            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
-                call()
-        assert (client.counter("after").get(), one.resume(), one.queue("jobs").receive().value) == (0, None, "b")
-
-
-def test_a_rerun_that_releases_a_confirmed_item_cannot_pass_it(run, client):
-    for job in "ab":
-        client.queue("jobs").put(job)
-    with worker(run) as first, first.queue("jobs").receive():
-        pass
-    with worker(run) as rerun:
-        jobs = rerun.queue("jobs")
-        jobs.release(jobs.receive().lease)
-        for call in rerun.counter("failures").add, jobs.receive, lambda: rerun.checkpoint(b""):
-            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
-                call()
-        rerun.resume()
-        with jobs.receive() as job:
-            assert job == "a"
-        assert jobs.take() == "b"
-
-
 def test_an_interrupt_does_not_give_up_again_a_step_that_has_been_repeated(run, client, monkeypatch):
     def interrupt(*_):
         raise KeyboardInterrupt
@@ -430,44 +351,16 @@ def test_an_interrupt_does_not_give_up_again_a_step_that_has_been_repeated(run, 
             yield
         yield from release(take)
 
-    ask, release, is_slow = StepTake.ask_for_sure_grant, StepTake.release, True
+    ask, release, is_slow = StepTake.ask, StepTake.release, True
     monkeypatch.setattr(StepTake, "release", slow_release)
     with worker(run) as me:
-        with mock.patch.object(StepTake, "ask_for_sure_grant", interrupt_ask), pytest.raises(KeyboardInterrupt):
-            me.step("job").queue("jobs").receive()
-        assert me.step("job").queue("jobs").receive(limit=0).value is None
+        with mock.patch.object(StepTake, "ask", interrupt_ask), pytest.raises(KeyboardInterrupt):
+            me.step("job").queue("jobs").take()
+        assert me.step("job").queue("jobs").take(limit=0) is None
         with mock.patch.object(me._session.driver().engine, "submit", interrupt), pytest.raises(KeyboardInterrupt):
             me.unrecorded().counter("c").get()
         is_slow = False
         assert me.counter("c").add() == 1
-
-
-def test_a_released_item_is_recorded_after_a_twin_has_taken_the_turn(run, client):
-    client.queue("jobs").put("too hard")
-    with worker(run) as one, worker(run) as twin:
-        for each in (one, twin):
-            each.queue("jobs").release(each.queue("jobs").receive().lease)
-        assert one.counter("failures").add() == 1
-
-
-def test_a_released_item_may_be_nested_as_deep_as_any(run, client):
-    item = 0
-    for _ in range(30):
-        item = [item]
-    client.queue("jobs").put(item)
-    for _ in range(2):
-        with worker(run) as each:
-            each.queue("jobs").release(each.queue("jobs").receive().lease)
-            assert each.counter("failures").add() == 1
-
-
-def test_a_run_goes_on_if_the_queue_of_its_released_item_has_become_another_type(run, client):
-    client.queue("jobs").put("too hard")
-    with worker(run) as first:
-        first.queue("jobs").release(first.queue("jobs").receive().lease)
-        client.queue("jobs").delete()
-        client.counter("jobs").add()
-        assert first.counter("failures").add() == 1
 
 
 def test_a_checkpoint_that_was_repeated_does_not_supersede_a_reruns_equal_one(run):
@@ -525,249 +418,3 @@ def test_listing_all_keys_is_the_call_without_arguments_that_other_clients_make(
     client.map("trees").set("oak", 1)
     with worker(run) as rerun:
         assert rerun.map("trees").keys() == []
-
-
-def test_keyed_confirms_may_come_in_another_order(run, client):
-    for item in "batch", "x", "y":
-        client.queue("q").put(item)
-    for order in "ab", "ba":
-        with worker(run) as named:
-            named.resume()
-            with named.queue("q").receive():
-                jobs = {key: named.step(key).queue("q").receive().lease for key in "ab"}
-            for key in order:
-                named.queue("q").confirm(jobs[key])
-            assert named.counter("done").add() == 1
-
-
-def release_one(job):
-    got = job.step("job").queue("q").receive()
-    job.queue("q").release(got.lease)
-    return got.value
-
-
-def release_one_in_a_fork(named):
-    ours, theirs = multiprocessing.Pipe()
-    child = multiprocessing.get_context("fork").Process(target=lambda: theirs.send(release_one(named)))
-    child.start()
-    child.join()
-    assert child.exitcode == 0
-    return ours.recv()
-
-
-NO_FIX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like the next use of the key")
-
-
-@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
-@pytest.mark.parametrize("place", ["in a copy", "in a fork", pytest.param("before a checkpoint", marks=NO_FIX)])
-def test_every_run_gets_the_item_that_a_step_released(run, client, place):
-    def program():
-        with worker(run) as named:
-            named.resume()
-            job = pickle.loads(pickle.dumps(named)) if place == "in a copy" else named
-            item = release_one_in_a_fork(job) if place == "in a fork" else release_one(job)
-            named.checkpoint(b"1") if place == "before a checkpoint" else named.counter("done").add()
-            return item
-
-    for item in "xy":
-        client.queue("q").put(item)
-    first = program()
-    client.queue("q").poll()
-    assert program() == first
-
-
-@pytest.mark.parametrize("retry", ["by another copy", "by a rerun"])
-def test_an_item_of_which_a_copy_died_can_still_be_confirmed(run, client, retry):
-    client.queue("q").put("x")
-    with worker(run) as first, worker(run) as rerun:
-        pickled = pickle.dumps(first)
-        dead = pickle.loads(pickled)
-        with pytest.raises(KeyError), dead.step("job").queue("q").receive():
-            raise KeyError
-        if retry == "by another copy":
-            first.counter("failures").add()
-        with (pickle.loads(pickled) if retry == "by another copy" else rerun).step("job").queue("q").receive() as item:
-            assert item == "x"
-    assert client.queue("q").poll() is None
-
-
-@pytest.mark.parametrize("is_pickled", [False, True])
-def test_a_resume_forgives_a_released_item_for_its_reruns_too(run, client, is_pickled):
-    client.queue("q").put("x")
-    for fails in True, False:
-        with worker(run) as named:
-            if is_pickled:
-                pickle.dumps(named)
-            if fails:
-                release_one(named)
-            named.resume()
-            with named.step("job").queue("q").receive() as item:
-                assert item == "x"
-            assert named.counter("done").add() == 1
-
-
-def test_a_worker_without_copies_leaves_no_notes(run, client, monkeypatch):
-    notes = []
-    monkeypatch.setattr(ReleaseNotes, "add", lambda *note: notes.append(note) or ())
-    client.queue("q").put("x")
-    with worker(run) as named:
-        release_one(named)
-    assert not notes
-
-
-@pytest.mark.parametrize("goes_on", [False, True])
-def test_a_copy_gets_its_released_item_again_after_a_resume(run, client, goes_on):
-    for item in "xy":
-        client.queue("q").put(item)
-    with worker(run) as named:
-        pickled = pickle.dumps(named)
-        for _ in range(2):
-            named.resume()
-            assert release_one(pickle.loads(pickled)) == "x"
-            if goes_on:
-                pickle.loads(pickled).step("next").counter("c").add()
-            assert named.counter("done").add() == 1
-            client.queue("q").poll()
-
-
-@contextlib.contextmanager
-def helper_of(named, kind):
-    """Yields a function that runs a job on a copy of the client."""
-    if kind == "a fork that lives on":
-        ours, theirs = multiprocessing.Pipe()
-        child = multiprocessing.get_context("fork").Process(
-            target=lambda: [theirs.send(job(named)) for job in iter(theirs.recv, None)]
-        )
-        child.start()
-        theirs.close()
-        try:
-            yield lambda job: ours.send(job) or ours.recv()
-        finally:
-            ours.send(None)
-            child.join()
-    elif kind == "a copy that lives on":
-        with pickle.loads(pickle.dumps(named)) as copy:
-            yield lambda job: job(copy)
-    else:
-
-        def in_new_copy(job):
-            with pickle.loads(pickle.dumps(named)) as copy:
-                return job(copy)
-
-        yield in_new_copy
-
-
-def go_on(job):
-    return job.step("next").counter("c").add()
-
-
-EVERY_HELPER = pytest.mark.parametrize("kind", ["a fork that lives on", "a copy that lives on", "new copies"])
-
-
-@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
-@EVERY_HELPER
-@pytest.mark.parametrize("first_by", ["the original", "the helper"])
-@pytest.mark.parametrize("saves", [False, True])
-def test_a_worker_and_its_copies_count_a_keys_attempts_together(run, client, kind, first_by, saves):
-    def program(named, in_helper):
-        if named.resume() is None:
-            at_first = in_helper if first_by == "the helper" else lambda job: job(named)
-            assert (at_first(release_one), at_first(go_on)) == ("x", 1)
-            client.queue("q").poll()
-            if saves:
-                named.checkpoint(b"")
-        assert (in_helper(release_one), in_helper(go_on)) == ("y", 1)
-        client.queue("q").poll()
-
-    for item in "xyz":
-        client.queue("q").put(item)
-    for _ in range(2):
-        with worker(run) as named, helper_of(named, kind) as in_helper:
-            program(named, in_helper)
-            program(named, in_helper)
-
-
-@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
-@EVERY_HELPER
-def test_a_first_copy_records_what_its_original_had_released(run, client, kind):
-    for item in "xy":
-        client.queue("q").put(item)
-    for _ in range(2):
-        with worker(run) as named:
-            assert release_one(named) == "x"
-            with helper_of(named, kind) as in_helper:
-                in_helper(go_on)
-        client.queue("q").poll()
-
-
-@pytest.mark.parametrize("keeps_connection", [False, True])
-def test_a_pickled_job_that_is_run_again_repeats_its_attempts(run, client, keeps_connection):
-    for item in "xy":
-        client.queue("q").put(item)
-    with worker(run) as named:
-        pickled = pickle.dumps(named)
-        for attempt in range(2):
-            job = pickle.loads(pickled)
-            assert (release_one(job), go_on(job), named.counter("tries").add()) == ("x", 1, attempt + 1)
-            client.queue("q").poll()
-            if not keeps_connection:
-                job.close()
-            del job
-
-
-@pytest.mark.parametrize("then", ["is repeated", "is left to the client"])
-def test_every_run_gets_an_item_whose_release_was_given_up_in_a_copy_and(run, client, monkeypatch, then):
-    def arrives_late(notes, writer, *note):
-        stalled[:] = stalled or [writer]
-        while writer in stalled or (then == "is repeated" and writer.is_abandoned):
-            yield
-        yield from add(notes, writer, *note)
-
-    async def give_up_release(copy):
-        got = await copy.step("job").queue("q").receive()
-        release = asyncio.ensure_future(copy.queue("q").release(got.lease))
-        while not stalled:
-            await asyncio.sleep(0.002)
-        release.cancel()
-        await asyncio.wait([release])
-        if then == "is repeated":
-            with fails_with(muster.DidNotHappenError, Status.LEASE_LOST):
-                await copy.queue("q").release(got.lease)
-        await copy.aclose()
-
-    async def first_run():
-        async with muster.AsyncClient(namespace=run, name="worker") as first:
-            await give_up_release(pickle.loads(pickle.dumps(first)))
-            await first.counter("done").add()
-
-    add, stalled = ReleaseNotes.add, []
-    for item in "xy":
-        client.queue("q").put(item)
-    with monkeypatch.context() as patch:
-        patch.setattr(ReleaseNotes, "add", arrives_late)
-        asyncio.run(first_run())
-    assert client.queue("q").take() == "x"
-    with worker(run) as rerun:
-        assert release_one(rerun) == "x"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy that is cut off looks like one that has died")
-def test_every_run_gets_an_item_whose_release_a_copy_gave_up(run, client, monkeypatch):
-    def never_arrives(*note):
-        while True:
-            yield
-
-    for item in "xy":
-        client.queue("q").put(item)
-    with worker(run) as first, monkeypatch.context() as patch:
-        patch.setattr(ReleaseNotes, "add", never_arrives)
-        copy = pickle.loads(pickle.dumps(first))
-        got = copy.step("job").queue("q").receive()
-        with pytest.raises(muster.MusterError):
-            copy.with_deadline(0.5).queue("q").release(got.lease)
-        first.counter("done").add()
-        copy.close()
-    assert {client.queue("q").take() for _ in "xy"} == set("xy")
-    client.queue("q").put("z")
-    with worker(run) as rerun:
-        assert release_one(rerun) == got.value

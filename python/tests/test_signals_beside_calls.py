@@ -1,4 +1,4 @@
-"""A signal's exception lands in the client, but outside its calls. The named worker repeats what was interrupted."""
+"""An exception lands in the client, but outside its calls. The worker repeats what was interrupted."""
 
 import asyncio
 import gc
@@ -114,9 +114,9 @@ async def read_after_tasks(worker):
     await result_of(worker.tasks("level", 1).run(lambda _: None, then_get=("sums", "k")))
 
 
-@pytest.mark.parametrize("action", [do_an_item, read_after_tasks])
+@pytest.mark.parametrize(("action", "name"), [(do_an_item, None), (read_after_tasks, "ada")])
 @pytest.mark.parametrize("kind", KINDS)
-def test_no_function_runs_between_a_last_outcome_and_its_caller(run, kind, action):
+def test_no_function_runs_between_a_last_outcome_and_its_caller(run, kind, action, name):
     def note(frame, event, _):
         if event == "call" and frame.f_code is not result_of.__code__:
             begun.append(frame.f_code.co_name)
@@ -124,7 +124,7 @@ def test_no_function_runs_between_a_last_outcome_and_its_caller(run, kind, actio
             begun.clear()
 
     async def main():
-        worker = kind(namespace=run, name="ada")
+        worker = kind(namespace=run, name=name)
         try:
             sys.setprofile(note)
             await action(worker)
@@ -135,22 +135,3 @@ def test_no_function_runs_between_a_last_outcome_and_its_caller(run, kind, actio
     begun = []
     asyncio.run(main())
     assert begun == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a signal after the call")
-def test_a_repeat_counts_once_if_a_signal_comes_just_as_its_call_returns(run, client):
-    def interrupt(frame, event, _):
-        if event == "return" and frame.f_back is caller:
-            raise KeyboardInterrupt
-
-    caller = sys._getframe()
-    with muster.Client(namespace=run, name="ada") as ada:
-        add = ada.counter("count").add
-        try:
-            sys.setprofile(interrupt)
-            add()
-        except KeyboardInterrupt:
-            add()
-        finally:
-            sys.setprofile(None)
-    assert client.counter("count").get() == 1

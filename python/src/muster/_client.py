@@ -51,6 +51,7 @@ class BaseClient(Objects[Form]):
             cluster: Any live nodes, as [ID@]HOST:PORT[,HOST:PORT...]. Default: MUSTER_CLUSTER, or else 127.0.0.1:7400.
                 An address that is no member's own, such as a load balancer's, needs the cluster's ID, or a token.
             name: Makes a named client: a rerun under this name that makes the same calls gets the original results.
+                It holds no lease, and cannot be pickled or used in a fork.
             namespace: Give workers its token: a bare name is refused if an earlier namespace had it too.
             deadline: How many seconds a call that is not a wait may go unanswered. Default: 30, and longer while
                 an overloaded node says that the call is in line.
@@ -166,6 +167,7 @@ class BaseClient(Objects[Form]):
         """Returns the state of a named client's last checkpoint, or None, and counts further calls from there.
 
         The program must carry on from just after the `checkpoint` call that saved it, or after None from its beginning.
+        After a signal handler's exception, this must come before the next call that has no step key.
         """
         return Request("resume", self._options)
 

@@ -383,6 +383,7 @@ class Queue(Leaser[Form]):
         """Leases the oldest free item, for `with queue.receive() as item:`. The item is None after `limit`.
 
         A block that ends normally confirms the item. If it raises or its worker dies, the item returns to its place.
+        A named client holds no lease, and uses `take`.
         """
         request = self._request("wait", "receive", *given(millis(ttl)), limit=limit)
         return request.then(lambda grant: Delivery(self, *grant)).or_at_wait_limit(Delivery(self, None, None))

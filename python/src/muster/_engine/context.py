@@ -10,7 +10,6 @@ from .._errors import Status
 from .._wire import frames
 from .._wire.frames import Result
 from . import outcomes
-from .attempts import call_of_step
 from .keys import STEP, Keys, key_of
 from .procedures import Course, RequestFailedError
 from .program import InLine
@@ -34,7 +33,7 @@ class CallContext:
     def compare(self, request: InLine) -> Course[None]:
         target = frames.target("queue", f"$keys/{key_of(STEP, request.program.name):x}")
         operation = frames.operation(target, "confirm-take", (self._keys.record(),))
-        result = yield from request.make(call_of_step(operation, request.program, f"$keys/{self._number}", None))
+        result = yield from request.make(request.program.step_call(operation, f"$keys/{self._number}"))
         if result.status is Status.NO_ROOM and not (self._keys.has_loop and self._keys.has_step):
             self.no_room = result
         elif result.status:

@@ -6,6 +6,7 @@ from .._typing import Literal
 
 #: A "watch" waits, and changes nothing. An "arrival" is anonymous and waits, and an "arrive" is one that does not wait.
 #: A "named arrival" counts once however often it is made. What a deployed type's method does is "unknown".
+#: A "bare lease" call is one that clients make for themselves, and that a program can only make by its name.
 MethodEffect = Literal[
     "change",
     "read",
@@ -22,6 +23,7 @@ MethodEffect = Literal[
     "confirm",
     "renew",
     "release",
+    "bare lease",
 ]
 
 READS = frozenset(("read", "watch"))
@@ -29,6 +31,8 @@ READS = frozenset(("read", "watch"))
 HANDS_OUT_LEASE = frozenset(("receive", "acquire"))
 BEGINS_LEASE = HANDS_OUT_LEASE | {"take", "poll"}
 ON_LEASE = frozenset(("confirm", "renew", "release"))
+#: A named client refuses these.
+NEEDS_HOLDER = HANDS_OUT_LEASE | ON_LEASE | {"bare lease"}
 
 _READS = {
     "counter": ["get"],
@@ -72,6 +76,9 @@ _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("queue", "confirm"): "confirm",
     ("queue", "renew"): "renew",
     ("queue", "release"): "release",
+    ("queue", "try-receive"): "bare lease",
+    ("queue", "let-go"): "bare lease",
+    ("semaphore", "let-go"): "bare lease",
     ("semaphore", "acquire"): "acquire",
     ("semaphore", "renew"): "renew",
     ("semaphore", "release"): "release",

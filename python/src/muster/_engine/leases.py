@@ -132,7 +132,6 @@ class Leasing(Debtor):
     """Renews its lease for as long as its caller waits."""
 
     lease: Lease | None = None
-    _held: HeldLeases
     #: The number of the latest grant that it has lost, by which its object's delete is told from an expiry.
     _lost: tuple[int | None, ...] = ()
 
@@ -149,23 +148,6 @@ class Leasing(Debtor):
         if self.lease is not None and self.lease.grant() is not None and self.request.effect != "poll":
             self._lost = (self.lease.name().number,)
         self.lease = None
-
-    def ask_for_sure_grant(self) -> Course[Lease]:
-        """The same, but a grant is known to last: for the caller's time to live, or else until its next renewal."""
-        ttl_millis, tries = self._ttl_millis(), 0
-        while True:
-            lease = yield from self.ask()
-            if lease.grant() is None:
-                return lease
-            if (yield from self._make_sure(lease) if ttl_millis is None else self._give_term(lease, ttl_millis)):
-                return lease
-            if ttl_millis is not None:
-                tries += 1
-                if tries == _TRIES_FOR_TTL:
-                    message = f"the time to live of {ttl_millis} ms is shorter than a call takes: give a longer one"
-                    raise RequestFailedError(DidNotHappenError(Status.LEASE_LOST, message))
-                self.send(Call(lease.operation("release")))
-            self.forget_lease()
 
     def before_waiting(self) -> None:
         self.renew_if_due()
@@ -239,6 +221,42 @@ class Leasing(Debtor):
                 self.drop(old)
         return renewal
 
+
+class HandOut(Leasing):
+    """An unnamed `acquire` or `receive`, which leaves its caller holding the lease."""
+
+    def __init__(self, request: Request[Any], procedures: Procedures, held: HeldLeases) -> None:
+        super().__init__(request, procedures)
+        self._held = held
+
+    def work(self) -> Course[Any]:
+        lease = yield from self._ask_for_sure_grant()
+        grant = self.value_of(lease.request)
+        self._held.hand_out(lease)
+        return grant
+
+    def wind_up(self) -> Course[None]:
+        if self.lease is not None and (self.is_abandoned or self.request.error is not None):
+            self._held.forget(self.lease.name())
+            yield from self.release()
+
+    def _ask_for_sure_grant(self) -> Course[Lease]:
+        """Its grant is known to last: for the caller's time to live, or else until its next renewal."""
+        ttl_millis, tries = self._ttl_millis(), 0
+        while True:
+            lease = yield from self.ask()
+            if lease.grant() is None:
+                return lease
+            if (yield from self._make_sure(lease) if ttl_millis is None else self._give_term(lease, ttl_millis)):
+                return lease
+            if ttl_millis is not None:
+                tries += 1
+                if tries == _TRIES_FOR_TTL:
+                    message = f"the time to live of {ttl_millis} ms is shorter than a call takes: give a longer one"
+                    raise RequestFailedError(DidNotHappenError(Status.LEASE_LOST, message))
+                self.send(Call(lease.operation("release")))
+            self.forget_lease()
+
     def _make_sure(self, lease: Lease) -> Course[bool]:
         while not self._try_to_keep(lease):
             renewal = self._renew(lease).call
@@ -271,25 +289,6 @@ class Leasing(Debtor):
 
     def _is_renewed_by(self, renewal: Call) -> Course[bool]:
         return (yield from self.make(renewal)).status not in _LOST and bool(self.value_of(renewal))
-
-
-class HandOut(Leasing):
-    """An unnamed `acquire` or `receive`, which leaves its caller holding the lease."""
-
-    def __init__(self, request: Request[Any], procedures: Procedures, held: HeldLeases) -> None:
-        super().__init__(request, procedures)
-        self._held = held
-
-    def work(self) -> Course[Any]:
-        lease = yield from self.ask_for_sure_grant()
-        grant = self.value_of(lease.request)
-        self._held.hand_out(lease)
-        return grant
-
-    def wind_up(self) -> Course[None]:
-        if self.lease is not None and (self.is_abandoned or self.request.error is not None):
-            self._held.forget(self.lease.name())
-            yield from self.release()
 
 
 class LettingGo(Leasing):

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Collection, Generator
+from collections.abc import Generator
 
 from .._errors import DidNotHappenError, MisuseError, MusterError, OutcomeUnknownError, Status
-from .._typing import TYPE_CHECKING, Any, Callable, NamedTuple, TypeVar
+from .._typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from .._wire.frames import Result
 from . import outcomes
 from .calls import Call, Calls
@@ -60,10 +60,6 @@ class Procedure:
     is_for_named_loop = False
     wakes_at = NEVER
     course: Course[None] | None = None
-    #: They are woken when its caller is done with it.
-    followers: Collection[Procedure] = ()
-    #: Is given the work's error, if any, and must end before the caller hears of the outcome.
-    epilogue: Callable[[Exception | None], Course[None]] | None = None
 
     def __init__(self, request: Request[Any], procedures: Procedures) -> None:
         self.request = request
@@ -137,26 +133,15 @@ class Procedure:
         self.procedures.due = min(self.procedures.due, time)
         return True
 
-    def _work_and(self, epilogue: Callable[[Exception | None], Course[None]]) -> Course[Any]:
-        try:
-            value = yield from self.work()
-        except RequestFailedError as failed:
-            yield from epilogue(failed.error)
-            raise
-        yield from epilogue(None)
-        return value
-
     def whole_course(self) -> Course[None]:
         request = self.request
         if not (request.done or self.is_abandoned):
             try:
-                request.finish((yield from self._work_and(self.epilogue) if self.epilogue else self.work()), None)
+                request.finish((yield from self.work()), None)
             except RequestFailedError as failed:
                 request.finish(None, failed.error)
             self.procedures.finished.append(request)
         self.is_winding_up = True
-        if self.followers:
-            self.procedures.woken.extend(self.followers)
         yield from self.wind_up() or ()
 
 

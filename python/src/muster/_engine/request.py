@@ -53,6 +53,9 @@ class Request(Generic[T]):
     good_until = NEVER
     #: Has the lease that it is granted renewed from then on.
     keep_lease: Callable[[Any], None] | None = None
+    #: How many exceptions signal handlers had raised when it was asked for, and whether they run on that thread.
+    signals_raised = 0
+    meets_signals = False
     done = False
     value: Any = None
     error: Exception | None = None
@@ -77,6 +80,11 @@ class Request(Generic[T]):
         if self.options.wait_limit is not None:
             self._at_wait_limit = (result,)
         return self
+
+    def may_need_place(self) -> bool:
+        """Whether it can depend on where a named client stands in its program."""
+        is_step = self.options.step is not None or self.options.sequence
+        return self.kind in ("checkpoint", "resume") or not (is_step or self.is_clients_own)
 
     def may_wait(self) -> bool:
         return any(link.kind in WAITS for link in self.links) if self.links else self.kind in WAITS

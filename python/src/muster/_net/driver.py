@@ -11,7 +11,7 @@ from weakref import WeakSet
 from .._engine.engine import STAMP_LIFE
 from .._errors import MusterError
 from .._typing import TYPE_CHECKING, Any, Callable, Protocol
-from . import names
+from . import names, signals
 from .link import Link
 from .turns import Turns
 
@@ -141,6 +141,8 @@ class Driver(ABC):
         self._give_up_for_the_departed()
 
     def _begin(self, request: Request[Any], caller: Caller, now: float) -> None:
+        if self.engine.tracker.program is not None and request.may_need_place():
+            request.signals_raised, request.meets_signals = signals.exceptions_so_far(), signals.watch()
         self._callers_to_check += _CALLERS_CHECKED
         if self._callers_to_check >= len(self._callers):
             self._give_up_for_the_departed()

@@ -1,0 +1,137 @@
+"""Named workers that release 0.6.0 left half done, in its own data folder, carry on or are refused."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import ROOT, Cluster, command, eventually, fails_with
+from test_one_process import in_a_fork
+
+import muster
+
+PREVIOUS = os.environ.get("MUSTER_PREVIOUS")
+pytestmark = pytest.mark.skipif(not PREVIOUS, reason="MUSTER_PREVIOUS names no built checkout of 0.6.0")
+
+
+@pytest.fixture(scope="module")
+def upgraded(tmp_path_factory):
+    """The settings of a client for the workers' namespace."""
+    cluster, previous = Cluster(tmp_path_factory.mktemp("previous") / "cluster"), Path(PREVIOUS)
+    start = ["local", "start", "--dir", str(cluster.folder)]
+    try:
+        subprocess.run([previous / "muster", *start, "--nodes", "3", "--port", str(cluster.port)], check=True)
+        run = subprocess.check_output(
+            [sys.executable, "-B", ROOT / "python/tests/previous_workers.py", cluster.nodes[0]],
+            env={**os.environ, "PYTHONPATH": str(previous / "python/src")},
+            text=True,
+        )
+        subprocess.run([previous / "muster", "local", "stop", "--dir", cluster.folder], check=True)
+        command(*start)
+        yield {"cluster": cluster.nodes, "namespace": run.strip(), "deadline": 120}
+    finally:
+        command("local", "stop", "--dir", cluster.folder)
+
+
+def diverges():
+    return pytest.raises(muster.DidNotHappenError, match=r"DIVERGED: .* 0\.6\.0 .* released or lost")
+
+
+def numbered(me, jobs, count, _plain):
+    assert (me.resume(), me.queue(jobs).take()) == (b"1", "x")
+    with me.chain() as chain:
+        results = chain.counter(count).add(), chain.counter(count).get()
+    assert [result.result() for result in results] == [2, 2]
+    assert (me.queue(jobs).take(), me.counter(count).add()) == ("y", 3)
+    return 3, ["z"]
+
+
+def keyed(me, jobs, count, _plain):
+    assert (me.resume(), me.step("job").queue(jobs).take()) == (b"1", "x")
+    assert [me.counter(count).add() for _ in range(2)] == [2, 3]
+    return 3, ["y", "z"]
+
+
+def confirmed(me, jobs, count, _plain):
+    with fails_with(muster.DidNotHappenError, muster.Status.BAD_ARGUMENT):
+        me.queue(jobs).receive()
+    assert (me.queue(jobs).take(), me.counter(count).add()) == ("x", 1)
+    return 1, ["y", "z"]
+
+
+def confirmed_by_key(me, _jobs, count, _plain):
+    assert me.resume() == b"1"
+    me.checkpoint(b"again")
+    assert (me.resume(), me.counter(count).add(), me.counter(count).add()) == (b"again", 2, 3)
+    return 3, ["y", "z"]
+
+
+def released(me, jobs, _count, _plain):
+    with diverges():
+        me.queue(jobs).take()
+    return 0, ["y", "z"]
+
+
+def released_by_key(me, jobs, _count, _plain):
+    with diverges():
+        me.step("job").queue(jobs).take()
+    return 0, ["y", "z"]
+
+
+def released_before_a_checkpoint(me, jobs, count, _plain):
+    assert (me.resume(), me.counter(count).add(), me.step("next job").queue(jobs).take()) == (b"1", 1, "x")
+    return 1, ["y", "z"]
+
+
+def released_with_no_room(me, jobs, _count, _plain):
+    """The key has no record, so a take would pass the item that was confirmed under it afterwards."""
+    for _ in range(2):
+        me.resume()
+        with diverges():
+            me.step("job").queue(jobs).take()
+        me.checkpoint(b"2")
+    return 0, ["y", "z"]
+
+
+def forked(me, _jobs, count, _plain):
+    def child():
+        with pytest.raises(RuntimeError, match="cannot be used in a fork"):
+            me.step("child").counter(count).add()
+
+    assert me.counter(count).add() == 1
+    in_a_fork(child)
+    assert (me.counter(count).add(), me.step("child").counter(count).add()) == (3, 2)
+    return 3, ["x", "y", "z"]
+
+
+def holding(me, jobs, count, plain):
+    eventually(lambda: plain.queue(jobs).peek() == "x")
+    assert (me.counter(count).add(), me.queue(jobs).take(), me.step("count/x").counter(count).add()) == (1, "x", 2)
+    return 2, ["y", "z"]
+
+
+RERUNS = [
+    numbered,
+    keyed,
+    confirmed,
+    confirmed_by_key,
+    released,
+    released_by_key,
+    released_before_a_checkpoint,
+    released_with_no_room,
+    forked,
+    holding,
+]
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+def test_each_carries_on_or_is_refused_and_counts_nothing_twice(upgraded):
+    """Each rerun returns what its counter and its queue must then hold."""
+    with muster.Client(**upgraded) as plain:
+        for rerun in RERUNS:
+            name = rerun.__name__.replace("_", " ")
+            jobs, count = f"{name}/jobs", f"{name}/count"
+            with muster.Client(name=name, **upgraded) as me:
+                expected = rerun(me, jobs, count, plain)
+            assert (plain.counter(count).get(), list(iter(plain.queue(jobs).poll, None))) == expected, name
