@@ -5,7 +5,8 @@ package io.muster.protocol;
  * is a {@link Status} code followed by a value or a message.
  */
 public final class Frames {
-    public static final int VERSION = 6;
+    /** The number with which clients and nodes greet, so that the previous release takes them. They append the highest that they speak. */
+    public static final int VERSION = Versions.PREVIOUS;
 
     /** "MSTR". */
     public static final int MAGIC = 0x5254534D;
@@ -13,12 +14,13 @@ public final class Frames {
     /** The longest first frame, so that bytes of another protocol are refused at once. */
     public static final int MAX_HELLO_BYTES = 4096;
 
-    /** Client, first: i32 magic, varint version, text token. */
+    /** Client, first: i32 magic, varint version, text token, and since version 7 the varint highest version that it speaks. */
     public static final int HELLO = 1;
 
     /**
      * Node: varint version, text cluster id, two i64 of a fresh client id, varint cluster time, varint count and that
-     * many texts: the addresses of an even sample of the nodes, which may include this one. Last comes a text: its own address.
+     * many texts: the addresses of an even sample of the nodes, which may include this one. Then comes a text: its own address.
+     * The version is the hello's. A client that speaks version 7 also gets two varints: the node's highest version, and the cluster's.
      */
     public static final int WELCOME = 2;
 

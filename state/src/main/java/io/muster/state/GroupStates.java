@@ -14,6 +14,8 @@ import io.muster.state.namespace.Intent;
 import io.muster.state.snapshot.SnapshotRestorer;
 import io.muster.state.types.TypeTable;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class GroupStates implements GroupState.Factory {
     public static final long DEFAULT_FORGET_AFTER_MILLIS = 120_000;
 
     private final List<ObjectType> types;
+    private final Map<String, ObjectType> typesByName;
     private final long forgetAfterMillis;
     private final Extension extension;
     private final int upgradedFrom;
@@ -38,6 +41,8 @@ public final class GroupStates implements GroupState.Factory {
         }
         this.types = Stream.concat(types.stream(), Stream.of(StagedWrites.TYPE, Intent.PLAIN, Intent.LOCKING))
                 .toList();
+        typesByName = types.stream()
+                .collect(Collectors.toUnmodifiableMap(ObjectType::name, type -> type, (first, _) -> first));
         this.forgetAfterMillis = forgetAfterMillis;
         this.extension = extension;
         upgradedFrom = 0;
@@ -45,6 +50,7 @@ public final class GroupStates implements GroupState.Factory {
 
     private GroupStates(GroupStates other, int upgradedFrom) {
         types = other.types;
+        typesByName = other.typesByName;
         forgetAfterMillis = other.forgetAfterMillis;
         extension = other.extension;
         this.upgradedFrom = upgradedFrom;
@@ -56,12 +62,14 @@ public final class GroupStates implements GroupState.Factory {
     }
 
     @Override
-    public GroupState empty(int start, int end) {
+    public GroupState empty(int start, int end, int version) {
+        GroupClocks clocks = new GroupClocks(forgetAfterMillis);
+        clocks.version = version;
         return new StateMachine(
                 start,
                 end,
                 new TypeTable(types, extension::readType, upgradedFrom),
-                new GroupNamespaces(new GroupClocks(forgetAfterMillis)),
+                new GroupNamespaces(clocks),
                 new Gate(),
                 extension);
     }
@@ -69,6 +77,12 @@ public final class GroupStates implements GroupState.Factory {
     @Override
     public List<Divergence> takeDivergences() {
         return extension.takeDivergences();
+    }
+
+    @Override
+    public int versionNeededBy(CallView call) {
+        ObjectType type = typesByName.get(call.type().toString());
+        return type == null ? 0 : type.versionOf(call.method().toString());
     }
 
     @Override

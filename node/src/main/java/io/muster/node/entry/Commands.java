@@ -37,7 +37,7 @@ public final class Commands {
     public static final int OUTCOMES = CALLS + 7;
 
     /** The version whose rules the entry follows. In its place, version 1 wrote 1 if a replica was full, and otherwise 0. */
-    private static final int MARK = LogRules.CURRENT.version();
+    private static final int MARK = LogRules.VERSION_6.version();
 
     /** Splits and outcomes had no mark up to this version, and all of those versions applied them alike. */
     public static final LogRules UNMARKED = LogRules.VERSION_3;

@@ -4,6 +4,7 @@ import io.muster.node.compat.Format3Calls;
 import io.muster.node.compat.OldHolds;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.status.Absence;
+import io.muster.protocol.Versions;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
@@ -229,7 +230,7 @@ final class GroupLoader {
             case FOUNDED ->
                 new Start(
                         new SnapshotHeader(LogPosition.BIRTH, record.membership()),
-                        view.states().empty(id, record.end()),
+                        view.states().empty(id, record.end(), Versions.PREVIOUS),
                         null);
             case SPLIT -> children.remove(id);
             case NONE, SNAPSHOT, REMOVED -> null;

@@ -5,6 +5,7 @@ import io.muster.node.salvage.SalvageFindings.Range;
 import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Versions;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.Reconciliation;
@@ -98,11 +99,11 @@ public final class Salvage {
             while (best != null && end < best.end() && best.equals(latestCopyOf(end))) {
                 end = Objects.requireNonNull(bounds.higher(end));
             }
-            GroupState state = best == null ? states.empty(start, end) : best.load(start, end);
+            GroupState state = best == null ? states.empty(start, end, Versions.PREVIOUS) : best.load(start, end);
             if (state.view().isRestoring()) {
                 remarks.add(
                         "Group " + start + " is left out, as its restore had not finished. Restore that backup again.");
-                state = states.empty(start, end);
+                state = states.empty(start, end, Versions.PREVIOUS);
                 best = null;
             }
             if (start == Slots.DIRECTORY) {

@@ -1,5 +1,7 @@
 package io.muster.objects.compat;
 
+import static io.muster.protocol.Invariants.invariant;
+
 import io.muster.objects.values.Footprint;
 import io.muster.objects.vectors.Sums;
 import java.util.Arrays;
@@ -12,7 +14,7 @@ import java.util.Arrays;
  * <p>Releases 0.2.0 and 0.3.0 replayed some older entries wrongly, and then logged their own on top of that state. In a
  * folder that they ran on, those entries must go on doing what they did there.
  */
-public enum LogRules {
+public enum LogRules implements SinceVersion7 {
     /** Release 0.1.0. */
     VERSION_1(1, 1),
     VERSION_1_REPLAYED_BY_2(1, 2),
@@ -26,7 +28,9 @@ public enum LogRules {
     VERSION_4(4, 4),
     /** Release 0.5.0. */
     VERSION_5(5, 5),
-    CURRENT(6, 6);
+    /** Release 0.6.0. Unlike the older rules, these also serve, until the cluster is raised. */
+    VERSION_6(6, 6),
+    CURRENT(7, 7);
 
     private final int version;
 
@@ -39,8 +43,8 @@ public enum LogRules {
     }
 
     public static LogRules of(int version, int lastRunBy) {
-        if (version == CURRENT.version) {
-            return CURRENT;
+        if (version >= VERSION_6.version) {
+            return served(version);
         }
         int runBy = mayHaveReplayedWrongly(lastRunBy) ? Math.max(version, lastRunBy) : version;
         return Arrays.stream(values())
@@ -49,14 +53,28 @@ public enum LogRules {
                 .orElseThrow();
     }
 
+    /** The rules of a group or a cluster that is at this version. */
+    public static LogRules served(int version) {
+        invariant(
+                version == VERSION_6.version || version == CURRENT.version,
+                "the version is served",
+                version,
+                CURRENT.version);
+        return version == CURRENT.version ? CURRENT : VERSION_6;
+    }
+
     /** Whether the release of this format can have left replicas different, by where their snapshots lay at its upgrade. */
     public static boolean mayHaveReplayedWrongly(int format) {
         return format == VERSION_2.version || format == VERSION_3.version;
     }
 
-    /** The format's number, with which an entry is marked. */
+    @Override
     public int version() {
         return version;
+    }
+
+    public boolean isOnlyReplayed() {
+        return !isSince(VERSION_6.version);
     }
 
     private boolean isSince(int first) {
@@ -82,7 +100,7 @@ public enum LogRules {
     }
 
     public boolean lacksMethod(String type, String method) {
-        return this != CURRENT && OldMethods.cameAfter(lastRunBy, type, method);
+        return isOnlyReplayed() && OldMethods.cameAfter(lastRunBy, type, method);
     }
 
     public boolean refusesType(String name) {
@@ -367,7 +385,7 @@ public enum LogRules {
         return isSince(5);
     }
 
-    // Since version 6.
+    // Since version 6. Later switches are in SinceVersion7.
 
     /** Before, an overfull node refused to renew or release a lease on tasks, whose lapse then counted as a failure. */
     public boolean keepsTaskLeasesWhenOverfull() {

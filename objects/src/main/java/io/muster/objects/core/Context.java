@@ -28,10 +28,8 @@ public interface Context {
     /** Asks for one {@link LiveObject#onTime} at this time, in place of any earlier request; negative for none. */
     void wakeAt(long time);
 
-    /** Those of the release that logged the entry. */
-    default LogRules rules() {
-        return LogRules.CURRENT;
-    }
+    /** Those of the entry's mark. A read has those of its group's last entry. */
+    LogRules rules();
 
     /** The room that is left for data. It comes from the log, so it is the same on every replica. */
     default long freeBytes() {

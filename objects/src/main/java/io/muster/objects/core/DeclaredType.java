@@ -2,16 +2,28 @@ package io.muster.objects.core;
 
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Status;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A type given by its name, its constructor and a table of its methods. */
+/**
+ * A type given by its name, its constructor and a table of its methods.
+ *
+ * @param versions of the methods that not every served version has
+ */
 public record DeclaredType(
         String name,
         Supplier<LiveObject> constructor,
         Map<String, Effect> methods,
-        @Nullable Combiner combiner) implements ObjectType {
+        @Nullable Combiner combiner,
+        Map<String, Integer> versions)
+        implements ObjectType {
+    public DeclaredType(
+            String name, Supplier<LiveObject> constructor, Map<String, Effect> methods, @Nullable Combiner combiner) {
+        this(name, constructor, methods, combiner, Map.of());
+    }
+
     public DeclaredType(String name, Supplier<LiveObject> constructor, Map<String, Effect> methods) {
         this(name, constructor, methods, null);
     }
@@ -19,6 +31,20 @@ public record DeclaredType(
     @Override
     public @Nullable Effect effectOf(String method) {
         return methods.get(method);
+    }
+
+    /** The same type with more methods, which are refused until the cluster is at this version. */
+    public DeclaredType withMethodsSince(int version, Map<String, Effect> added) {
+        Map<String, Effect> allMethods = new HashMap<>(methods);
+        Map<String, Integer> allVersions = new HashMap<>(versions);
+        allMethods.putAll(added);
+        added.keySet().forEach(method -> allVersions.put(method, version));
+        return new DeclaredType(name, constructor, Map.copyOf(allMethods), combiner, Map.copyOf(allVersions));
+    }
+
+    @Override
+    public int versionOf(String method) {
+        return versions.getOrDefault(method, 0);
     }
 
     @Override

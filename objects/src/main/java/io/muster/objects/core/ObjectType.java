@@ -22,6 +22,11 @@ public interface ObjectType {
     @Nullable
     Effect effectOf(String method);
 
+    /** The version that a group needs for the method, or 0 for any. A group below that does as if there were no such method. */
+    default int versionOf(String method) {
+        return 0;
+    }
+
     /** A new object, as its first call finds it. */
     LiveObject create();
 

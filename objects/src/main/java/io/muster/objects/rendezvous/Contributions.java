@@ -31,6 +31,9 @@ final class Contributions implements Partial, Contribution, RoundPart {
     private static final byte[] REDUCE = "reduce".getBytes(UTF_8);
     private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
 
+    /** A home cannot know the mark that its total will get, so it combines only what every served version takes. */
+    private static final LogRules AT_HOMES = LogRules.VERSION_6;
+
     static final Combiner COMBINER = new Combiner() {
         @Override
         public @Nullable Partial of(CallView call) {
@@ -40,7 +43,7 @@ final class Contributions implements Partial, Contribution, RoundPart {
             }
             try {
                 ByteReader in = call.arguments();
-                return readOne(new Arguments("", in), waits, LogRules.CURRENT).toCombine();
+                return readOne(new Arguments("", in), waits, AT_HOMES).toCombine();
             } catch (Refusal | MalformedException e) {
                 return null;
             }
@@ -49,7 +52,7 @@ final class Contributions implements Partial, Contribution, RoundPart {
         @Override
         public Partial read(byte[] bytes, int offset, int length) {
             try {
-                return readCombined(new ByteReader(bytes, offset, length), LogRules.CURRENT)
+                return readCombined(new ByteReader(bytes, offset, length), AT_HOMES)
                         .toCombine();
             } catch (Refusal e) {
                 throw new MalformedException("bad combined contributions: " + e.getMessage());

@@ -161,6 +161,11 @@ public final class FakeHost implements Context {
         alarm = time;
     }
 
+    @Override
+    public LogRules rules() {
+        return rules;
+    }
+
     private final class Call implements Invocation {
         final Reply reply = new Reply();
         final String method;

@@ -3,6 +3,7 @@ package io.muster.state.api;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Versions;
 import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
@@ -148,7 +149,12 @@ public interface GroupState {
 
     /** Makes states that know a set of object types. */
     interface Factory {
-        GroupState empty(int start, int end);
+        /** It is at this version until an entry's mark raises it. */
+        GroupState empty(int start, int end, int version);
+
+        default GroupState empty(int start, int end) {
+            return empty(start, end, Versions.CURRENT);
+        }
 
         Restorer restorer();
 
@@ -159,6 +165,9 @@ public interface GroupState {
         default List<Divergence> takeDivergences() {
             return List.of();
         }
+
+        /** The version that a cluster needs for the call's method, or 0 for any. Any thread may ask. */
+        int versionNeededBy(CallView call);
 
         /** Whether a long call can add no data. Only an extension's deletes can be long. */
         boolean onlyFrees(CallView call);

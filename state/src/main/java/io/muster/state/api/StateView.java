@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node can ask about a {@link GroupState}, on the thread that owns it. Nothing that is replicated changes. */
 public interface StateView {
+    /** The version whose rules the group's reads follow, and the format of its snapshots. Any thread may ask, and may get an earlier one. */
+    int version();
+
     /** Group time until {@link GroupState#advance} has work to do, or {@link Long#MAX_VALUE}. In constant time. */
     long millisUntilDue();
 

@@ -37,7 +37,7 @@ final class RoomAccount {
 
     private final GroupClocks clocks;
 
-    private Room room = Room.UNLIMITED;
+    private Room room;
 
     private long putOffBytes;
     private boolean reading;
@@ -68,6 +68,7 @@ final class RoomAccount {
 
     RoomAccount(GroupClocks clocks) {
         this.clocks = clocks;
+        room = Room.UNLIMITED.under(LogRules.served(clocks.version));
     }
 
     void allow(Room entryRoom) {
@@ -75,10 +76,10 @@ final class RoomAccount {
     }
 
     LogRules rules() {
-        return reading ? LogRules.CURRENT : room.rules();
+        return reading ? LogRules.served(clocks.version) : room.rules();
     }
 
-    /** A read leaves no trace, so it follows this release's rules even if the last entry was an earlier one's. */
+    /** A read leaves no trace, so it follows rules that are served even if the last entry's are only replayed. */
     void setReading(boolean isReading) {
         reading = isReading;
     }

@@ -68,6 +68,7 @@ public final class StateMachine implements GroupState {
         this.gate = gate;
         this.extension = extension;
         clocks = namespaces.clocks;
+        types.follow(LogRules.served(clocks.version));
         host = new ObjectHost(clocks, namespaces.snapshots);
         withdrawals = new Withdrawals(namespaces, host);
         floors = new Floors(namespaces);
@@ -256,6 +257,7 @@ public final class StateMachine implements GroupState {
     @Override
     public void allow(Room room) {
         LogRules rules = types.follow(room.rules());
+        clocks.version = Math.max(clocks.version, rules.version());
         host.account.allow(rules == room.rules() ? room : room.under(rules));
         if (!rules.dropsExtremesOfZeros()) {
             clocks.droppedMerges.endReplay();

@@ -124,6 +124,11 @@ record StateReport(
     }
 
     @Override
+    public int version() {
+        return namespaces.clocks.version;
+    }
+
+    @Override
     public List<String> keysInDoubt() {
         return DroppedMergeSurvey.of(namespaces);
     }

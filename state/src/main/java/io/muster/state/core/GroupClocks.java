@@ -3,6 +3,7 @@ package io.muster.state.core;
 import io.muster.objects.map.DroppedMerges;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Versions;
 import io.muster.state.compat.evidence.OldNumbers;
 
 /** A group's replicated numbers that only rise. */
@@ -21,6 +22,9 @@ public final class GroupClocks {
     private static final long ALIGNED_NUMBERS_PER_MILLI = 1 << 16;
 
     public final long forgetAfterMillis;
+
+    /** The highest mark that the group has applied, but no lower than the oldest that is served. Its reads and snapshots follow this. */
+    public int version = Versions.PREVIOUS;
 
     /** How long the group has had a primary. */
     public long now;
@@ -79,6 +83,7 @@ public final class GroupClocks {
 
     public GroupClocks copy() {
         GroupClocks copy = new GroupClocks(forgetAfterMillis);
+        copy.version = version;
         copy.now = now;
         copy.clusterTime = clusterTime;
         copy.skippedMillis = skippedMillis;

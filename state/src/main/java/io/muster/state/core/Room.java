@@ -14,7 +14,7 @@ import io.muster.protocol.ByteWriter;
  * @param forRecords the same for records and results, which may also use a reserve
  * @param capacity what the smallest replica's node could hold if it were empty; entries before version 4 give none
  * @param excess by how much a replica's node is past its heap's reserve, whatever its disk holds; or 0
- * @param rules those of the release that wrote the entry
+ * @param rules those of the entry's mark. An offer has this release's, which mean nothing
  */
 public record Room(
         long ceiling, long forData, long forRecords, boolean diskLow, long capacity, long excess, LogRules rules) {
@@ -105,7 +105,7 @@ public record Room(
     }
 
     public Room withCeiling(long newCeiling) {
-        return new Room(newCeiling, forData, forRecords, diskLow, capacity, excess, LogRules.CURRENT);
+        return new Room(newCeiling, forData, forRecords, diskLow, capacity, excess, rules);
     }
 
     public Room withoutCeiling() {

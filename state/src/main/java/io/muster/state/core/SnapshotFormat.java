@@ -2,13 +2,13 @@ package io.muster.state.core;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Versions;
 
 /**
- * A snapshot's layout. A chunk is the version, its own index and whole entries, each of which starts with a tag. Objects
+ * A snapshot's layout. A chunk is the {@link GroupClocks#version}, its own index and whole entries, each of which starts with a tag. Objects
  * and clients stand alone and come in any order; the entries that continue one follow it directly.
  */
 public final class SnapshotFormat {
-    public static final int VERSION = 6;
 
     private static final int OLDEST_VERSION = 1;
 
@@ -79,16 +79,15 @@ public final class SnapshotFormat {
 
     private SnapshotFormat() {}
 
-    /** Checks how a chunk starts, and returns its entries. */
-    public static ByteReader open(byte[] chunk, int index) {
-        ByteReader in = new ByteReader(chunk);
+    /** Checks how a chunk starts, and returns its version. Its entries follow. */
+    public static int open(ByteReader in, int index) {
         long version = in.varint();
-        if (version < OLDEST_VERSION || version > VERSION) {
+        if (version < OLDEST_VERSION || version > Versions.CURRENT) {
             throw new MalformedException(
-                    "the snapshot has format " + version + ", but this build reads formats up to " + VERSION);
+                    "the snapshot has format " + version + ", but this build reads formats up to " + Versions.CURRENT);
         }
         require(in.varint() == index, "a chunk is missing or out of order");
-        return in;
+        return (int) version;
     }
 
     public static long readNumber(ByteReader in) {

@@ -66,6 +66,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private record Table(long namespace, KeyTable<? extends Item> items) {}
 
     private final int number;
+    private final int version;
     private final CopyOnWrite snapshots;
     private final ByteWriter out = new ByteWriter(256);
     private final Queue<Table> tables = new ArrayDeque<>();
@@ -107,6 +108,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
 
     public OpenSnapshot(int number, int start, int end, GroupNamespaces namespaces, Consumer<ByteWriter> firstEntries) {
         this.number = number;
+        version = namespaces.clocks.version;
         snapshots = namespaces.snapshots;
         beginChunk();
         namespaces.write(out.u8(SnapshotFormat.HEADER).varint(start).varint(end));
@@ -340,6 +342,6 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     }
 
     private void beginChunk() {
-        out.varint(SnapshotFormat.VERSION).varint(chunks++);
+        out.varint(version).varint(chunks++);
     }
 }

@@ -97,12 +97,17 @@ final class SnapshotParser {
         return end;
     }
 
+    int version() {
+        return namespaces.clocks.version;
+    }
+
     boolean hasEnded() {
         return ended;
     }
 
     void add(byte[] chunk) {
-        ByteReader in = SnapshotFormat.open(chunk, chunks);
+        ByteReader in = new ByteReader(chunk);
+        namespaces.clocks.version = Math.max(namespaces.clocks.version, SnapshotFormat.open(in, chunks));
         if (chunks++ == 0) {
             readHeader(in);
         }

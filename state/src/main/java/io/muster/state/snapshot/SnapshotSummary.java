@@ -41,6 +41,11 @@ public final class SnapshotSummary {
         return reader.end();
     }
 
+    /** The version that a cluster needs to restore it. */
+    public int version() {
+        return reader.version();
+    }
+
     public boolean hasEnded() {
         return reader.hasEnded();
     }

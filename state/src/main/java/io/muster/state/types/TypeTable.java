@@ -36,9 +36,16 @@ public final class TypeTable {
      *
      * @param deletes whether the group itself runs it, to remove the object
      * @param alwaysHasRoom whether it runs on a full node all the same, as it may be what frees room
+     * @param version see {@link ObjectType#versionOf}
      */
     public record Method(
-            ObjectType type, String name, byte[] encodedName, Effect effect, boolean deletes, boolean alwaysHasRoom) {}
+            ObjectType type,
+            String name,
+            byte[] encodedName,
+            Effect effect,
+            boolean deletes,
+            boolean alwaysHasRoom,
+            int version) {}
 
     private static final class Known {
         final ObjectType type;
@@ -56,7 +63,7 @@ public final class TypeTable {
     private Known[] known;
 
     private final int upgradedFrom;
-    private LogRules rules = LogRules.CURRENT;
+    private LogRules rules = LogRules.VERSION_6;
     private boolean mayHaveFormat2Sets;
     private boolean mayHaveFormat4Lessors;
 
@@ -148,13 +155,21 @@ public final class TypeTable {
         return found == null ? null : found.type;
     }
 
-    /** The method that a call names, or a {@link Refusal}. */
+    /** The method that a call names, or a {@link Refusal}. That is recorded, so a later version's method gets the earlier release's words. */
     public Method methodOf(CallView call) {
+        Method method = methodOfAnyVersion(call);
+        if (method.version > rules.version()) {
+            throw noSuchMethod(call);
+        }
+        return method;
+    }
+
+    private Method methodOfAnyVersion(CallView call) {
         Known found = find(call.bytes(), call.type().offset(), call.type().length());
         if (found == null) {
             throw noSuchType(call);
         }
-        if (rules != LogRules.CURRENT && !call.isRead() && !(found.type instanceof StoredType)) {
+        if (rules.isOnlyReplayed() && !call.isRead() && !(found.type instanceof StoredType)) {
             return methodOfOldEntry(found.type, call);
         }
 
@@ -206,7 +221,8 @@ public final class TypeTable {
             throw noSuchMethod(call);
         }
         boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(TurnCalls.CHECKPOINT_TYPE);
-        Method method = new Method(found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom);
+        Method method = new Method(
+                found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom, found.type.versionOf(name));
         if (found.methods.length < MAX_REMEMBERED_METHODS) {
             found.methods = Arrays.copyOf(found.methods, found.methods.length + 1);
             found.methods[found.methods.length - 1] = method;

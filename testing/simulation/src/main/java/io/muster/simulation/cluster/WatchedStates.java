@@ -61,8 +61,13 @@ final class WatchedStates implements GroupState.Factory {
     }
 
     @Override
-    public GroupState empty(int start, int end) {
-        return new Watched(states.empty(start, end));
+    public GroupState empty(int start, int end, int version) {
+        return new Watched(states.empty(start, end, version));
+    }
+
+    @Override
+    public int versionNeededBy(CallView call) {
+        return states.versionNeededBy(call);
     }
 
     @Override

@@ -1,0 +1,18 @@
+package io.muster.objects.compat;
+
+/**
+ * Every way in which a call's effect under version 7 differs from release 0.6.0. Until its cluster is raised, a replica may
+ * have peers of that release, so under version 6 no result, saved byte or charge of room may differ from theirs.
+ *
+ * <p>These switches are apart from the older ones since they can go sooner: once a raised cluster has saved its snapshots, no
+ * entry of version 6 is left.
+ */
+public interface SinceVersion7 {
+    /** The format's number, with which an entry is marked. */
+    int version();
+
+    /** For the switches below. Other code asks one of those, whose name says what has changed. */
+    default boolean isSinceVersion7() {
+        return version() >= 7;
+    }
+}
