@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A shared first-in, first-out queue. */
+/** A shared first-in, first-out queue. A named client holds no lease, so it gets items only by take and poll. */
 public final class SharedQueue extends SharedObject {
     /** An item that is held under a lease, whose number is higher than any before it in its queue. */
     public record Item(Object value, long lease) {

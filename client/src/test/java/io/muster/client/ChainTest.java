@@ -268,7 +268,6 @@ class ChainTest {
                 next -> next.unrecorded().counter("trees").getAsync(),
                 next -> next.queue("jobs").takeAsync(),
                 next -> next.queue("jobs").pollAsync(),
-                next -> next.semaphore("gpus").releaseAsync(7),
                 next -> next.chainAsync(inner -> inner.counter("trees").getAsync()),
                 next -> next.checkpointAsync(new byte[1]),
                 next -> next.namespaces().dropAsync("night"),

@@ -1,7 +1,6 @@
 package io.muster.client;
 
 import static io.muster.client.ScriptedCluster.assertDidNotHappen;
-import static io.muster.client.ScriptedCluster.assertUnknown;
 import static io.muster.client.ScriptedCluster.failureOf;
 import static io.muster.client.ScriptedCluster.threeNodes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.ScriptedCluster.Received;
 import io.muster.protocol.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the published traces leave out: held leases, clocks, deadlines and closing. */
 class LeasesTest {
@@ -207,31 +210,38 @@ class LeasesTest {
         assertThat(size).isNotDone();
     }
 
-    @Test
-    void aRunWhoseTwinConfirmedFirstIsRefusedAndItsRerunGetsTheTwinsItem() {
-        SharedQueue named = threeNodes().clientName("ada").build(cluster).queue("jobs");
-        var own = named.receiveAsync();
-        next("confirm-take").refuse(Status.LEASE_LOST);
-        next("receive").answer(List.of(8, "second"));
-        var confirm = named.confirmAsync(own.join().lease());
-        next("confirm-take").answer(List.of(7, "first"));
-        assertDidNotHappen(confirm, Status.LEASE_LOST);
-        assertThat(next("release").call().arguments()).containsExactly(8L);
+    @ParameterizedTest
+    @CsvSource({
+        "queue, receive",
+        "queue, try-receive",
+        "queue, confirm",
+        "queue, release",
+        "queue, renew",
+        "queue, let-go",
+        "semaphore, acquire",
+        "semaphore, release",
+        "semaphore, renew",
+        "semaphore, let-go"
+    })
+    void aNamedClientHoldsNoLeaseAndItsRefusalUsesNoNumberOrKey(String type, String method) {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        List<CompletableFuture<?>> refused = new ArrayList<>();
+        for (Muster view : List.of(ada, ada.step("job"), ada.withSequence(5), ada.unrecorded())) {
+            refused.add(view.callAsync(type, "shared", method, 7));
+        }
+        refused.add(ada.chainAsync(next -> {
+            next.counter("trees").incrementAndGetAsync();
+            return next.callAsync(type, "shared", method, 7);
+        }));
 
-        var refused = named.receiveAsync();
-        Received record = next("confirm-take");
-        assertThat(record.call().identity()).isEqualTo("ada#1");
-        record.answer(List.of(7, "first"));
-        assertUnknown(refused, Status.SUPERSEDED);
-
-        SharedQueue rerun = threeNodes().clientName("ada").build(cluster).queue("jobs");
-        var replayed = rerun.receiveAsync();
-        Received question = next("confirm-take");
-        assertThat(question.call().identity()).isEqualTo("ada#1");
-        question.answer(List.of(7, "first"));
-        assertThat(replayed).isCompletedWithValue(new SharedQueue.Item("first", 7));
-        assertThat(rerun.releaseAsync(7)).isCompleted();
-        assertDidNotHappen(rerun.confirmAsync(7), Status.LEASE_LOST);
-        cluster.assertNothingSent();
+        for (CompletableFuture<?> call : refused) {
+            assertDidNotHappen(call, Status.BAD_ARGUMENT);
+            assertThat(failureOf(call)).hasMessageContainingAll("cannot hold a lease", "use take");
+        }
+        assertRenewalsHaveStopped();
+        ada.counter("trees").getAsync();
+        SeenCall first = next("get").call();
+        assertThat(first.identity()).isEqualTo("ada#1");
+        assertThat(first.view().context()).isZero();
     }
 }

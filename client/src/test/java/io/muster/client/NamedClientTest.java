@@ -37,11 +37,10 @@ class NamedClientTest {
         ada.step("claim").counter("trees").incrementAndGetAsync();
         ada.withSequence(40).callAsync("counter", "trees", "add", 1);
         ada.namespaces().dropAsync("old");
-        ada.semaphore("gpus").releaseAsync(7);
         List<Received> sent = cluster.takeAll();
         assertThat(sent)
                 .map(each -> each.call().identity())
-                .containsExactly("unrecorded", "ada/claim", "ada#40", "id1#1", "id1#2");
+                .containsExactly("unrecorded", "ada/claim", "ada#40", "id1#1");
         sent.get(1).answer(1);
         trees.getAsync();
         assertThat(cluster.next().call().identity()).isEqualTo("ada#1");

@@ -187,13 +187,10 @@ class PublishedTracesTest {
     }
 
     private static String show(Object part) {
-        if (part instanceof List<?> list) {
-            return list.stream().map(PublishedTracesTest::show).collect(joining(" ", "[", "]"));
-        }
         if (part instanceof byte[] bytes) {
             return switch (bytes.length) {
                 case LeaseCalls.KEY_BYTES -> "KEY";
-                case 0, Long.BYTES, 4 * Long.BYTES -> bytes.length / Long.BYTES + "keys";
+                case 0, Long.BYTES -> bytes.length / Long.BYTES + "keys";
                 default -> new String(bytes, UTF_8);
             };
         }

@@ -8,12 +8,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LeaseCallsTest {
     @ParameterizedTest
     @CsvSource({
-        "semaphore, acquire, true, false, a named client cannot acquire",
+        "semaphore, acquire, true, false, a named client cannot hold a lease",
         "semaphore, acquire, false, true, a chain cannot hold",
         "semaphore, acquire, false, false,",
         "semaphore, release, false, true,",
-        "semaphore, release, true, false, needs a generated id",
-        "queue, try-receive, true, false, needs a generated id",
+        "semaphore, release, true, false, a named client cannot hold a lease",
+        "queue, try-receive, true, false, a named client cannot hold a lease",
         "queue, confirm-take, true, true, a chain cannot hold",
         "queue, confirm-poll, false, false, is for named clients",
         "queue, confirm-take, true, false,",

@@ -258,6 +258,9 @@ class RedisConnectionTest {
     @CsvSource({
         "queue q take, CLIENT name SEQ n",
         "NAMESPACE night queue q poll, CLIENT name SEQ n",
+        "CLIENT ada SEQ 1 queue q receive, use take or poll",
+        "CLIENT ada SEQ 1 queue q try-receive key, use take or poll",
+        "CLIENT ada SEQ 1 semaphore s acquire 1, leave out CLIENT",
         "CLIENT ada SEQ 1 queue q confirm 1, leave out CLIENT",
         "CLIENT ada SEQ 1 queue q release 1, leave out CLIENT",
         "CLIENT ada SEQ 1 semaphore s renew 1 3000, leave out CLIENT"

@@ -258,8 +258,8 @@ public final class CallCommand implements Callable<Integer> {
             }
         }
         CommandFailure.requireUsage(
-                identity == null || !LeaseCalls.isNeverReplayed(type, method),
-                "a call on a lease is never replayed: leave out --client and --seq");
+                identity == null || !LeaseCalls.isForHolders(type, method),
+                LeaseCalls.NO_NAMED_HOLDER + ": leave out --client and --seq, or use take or poll for an item");
         if (Handout.of(type, method) == Handout.LEASE) {
             giveTerm(arguments);
         }

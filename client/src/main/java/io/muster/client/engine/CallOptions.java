@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import java.time.Duration;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a view of a client changes about its calls. A sequence of 0 leaves the numbering to the client. */
@@ -45,10 +44,6 @@ public record CallOptions(
     /** Whether the caller chose the call's identity. */
     boolean isExplicit() {
         return step != null || sequence != 0;
-    }
-
-    boolean hasIdentityOf(CallOptions other) {
-        return Objects.equals(step, other.step) && sequence == other.sequence;
     }
 
     static Duration checkDeadline(Duration deadline) {

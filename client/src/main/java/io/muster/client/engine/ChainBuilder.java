@@ -2,6 +2,7 @@ package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import java.util.HashSet;
@@ -34,7 +35,9 @@ public final class ChainBuilder {
         require(
                 !operation.isSystem && link.kind.canBeChained() && link.options.recordsReads(),
                 "only recorded calls to objects can be in a chain");
-        if (operation.effect.beginsLease() || operation.effect.actsOnLease()) {
+        if (LeaseCalls.isForHolders(operation.type, operation.method)) {
+            link.failure = new DidNotHappenException(Status.BAD_ARGUMENT, LeaseCalls.NAMED_HOLDER_ADVICE);
+        } else if (operation.effect.beginsLease()) {
             throw new IllegalStateException("a chain cannot hold " + operation
                     + ", since it needs a lease: make that call before or after the chain");
         }

@@ -2,6 +2,8 @@ package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.protocol.BuiltInMethods;
+import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ final class Handlers {
         }
         if (request.body instanceof Chain) {
             return requireName("a chain").call(request);
+        } else if (named != null && LeaseCalls.isForHolders(operation.type, operation.method)) {
+            throw new DidNotHappenException(Status.BAD_ARGUMENT, LeaseCalls.NAMED_HOLDER_ADVICE);
         } else if (operation.effect.beginsLease()) {
             return leasing.get().begin(request, LeaseTerms.of(operation));
         } else if (operation.effect.actsOnLease()) {

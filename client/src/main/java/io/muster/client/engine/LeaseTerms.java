@@ -3,7 +3,6 @@ package io.muster.client.engine;
 import io.muster.client.DidNotHappenException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
-import io.muster.protocol.ValueWriter.ArrayForm;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +49,8 @@ record LeaseTerms(String type, String object, MethodEffect effect, long permits,
 
     /** With a lease's number, or with none to record that no item came. Its fingerprint leaves that out. */
     CallBody namedConfirm(Object... number) {
-        return namedConfirmIn(ArrayForm.PACKED, number);
-    }
-
-    CallBody namedConfirmIn(ArrayForm form, Object... arguments) {
         String method = effect == MethodEffect.POLL ? "confirm-poll" : "confirm-take";
-        return Operations.of(false, form, type, object, method, arguments);
+        return Operations.of(type, object, method, number);
     }
 
     /** Whether the caller gets the lease. Otherwise the client confirms it, which is its own check. */

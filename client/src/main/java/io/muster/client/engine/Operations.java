@@ -44,14 +44,9 @@ public final class Operations {
     }
 
     static EncodedOperation of(boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
-        return of(borrows, arrayFormFor(type, method, arguments), type, name, method, arguments);
-    }
-
-    static EncodedOperation of(
-            boolean borrows, ArrayForm form, String type, String name, String method, @Nullable Object[] arguments) {
         ByteWriter names = new ByteWriter();
         SplicedBytes encoding = new SplicedBytes(names);
-        ValueWriter out = new ValueWriter(names, form);
+        ValueWriter out = new ValueWriter(names, arrayFormFor(type, method, arguments));
         try {
             writeName(names, "a type's name", type);
             writeName(names, "an object's name", name);

@@ -103,16 +103,6 @@ final class OwnLeases {
         sendForATerm(Operations.of(lease.type, lease.object, "release", lease.key), listener, now);
     }
 
-    void release(LeaseName name, long now) {
-        CallBody release = name.call("release");
-        if (hasLongTerm(name)) {
-            owed.insistOn(release, "release " + name);
-        } else {
-            sendForATerm(release, Call.Listener.NOBODY, now);
-        }
-        forget(name);
-    }
-
     /** Ends those that callers hold, unless another client has given them terms. */
     void letGoOfAll(long now) {
         for (OwnLease lease : List.copyOf(renewed)) {

@@ -54,11 +54,9 @@ record CallTarget(int typeAt, String type, String method) {
                     ? "'" + method + "' needs a number, or its item would be lost with its reply: write MUSTER.CALL"
                             + " CLIENT name SEQ n queue NAME " + method + ", or call receive and then confirm"
                     : null;
-        } else if (takes() && method.equals("acquire")) {
-            return LeaseCalls.NAMED_ACQUIRE;
         }
-        return LeaseCalls.isNeverReplayed(type, method)
-                ? "a call on a lease is never replayed: leave out CLIENT and SEQ"
+        return LeaseCalls.isForHolders(type, method)
+                ? LeaseCalls.NO_NAMED_HOLDER + ": leave out CLIENT and SEQ, or use take or poll for an item"
                 : null;
     }
 }

@@ -156,7 +156,9 @@ class CommandsIT {
     @Test
     void wrongUsageExitsWith2AndSilenceWith3() throws Exception {
         shell.run("call counter c add 1 --client ada").fails(2, "--seq");
-        shell.run("call semaphore s renew 1 3000 --client ada --seq 9").fails(2, "never replayed");
+        shell.run("call semaphore s renew 1 3000 --client ada --seq 9").fails(2, "cannot hold a lease");
+        shell.run("call semaphore s acquire 1 --client ada --seq 9").fails(2, "leave out --client");
+        shell.run("call queue q receive --client ada --seq 9").fails(2, "use take or poll");
         shell.run("call counter c add 1 --nonsense").fails(2, "--nonsense");
         shell.run("status --cluster nowhere").fails(2, "HOST:PORT");
         shell.run("stats").fails(2, "Did you mean", "status");

@@ -91,11 +91,6 @@ final class Journal {
         return highestCheckpointSaved;
     }
 
-    /** Whether another request may have made the same call. */
-    boolean hasTwin(Request request) {
-        return requests.stream().anyMatch(other -> other != request && other.calls.contains(request.calls.getFirst()));
-    }
-
     void superseded(long number) {
         require(
                 checkpoints.stream().anyMatch(checkpoint -> number < checkpoint.nextNumber),

@@ -5,10 +5,8 @@ import static io.muster.simulation.programs.Journal.require;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
-import io.muster.client.SharedQueue;
 import io.muster.client.Task;
 import io.muster.protocol.Status;
-import io.muster.simulation.check.Exchange;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
@@ -28,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a {@link DrawnProgram}. It differs from the other runs in every way that the manual allows: in its deadlines, wait
@@ -49,8 +46,6 @@ public final class ProgramRun {
     private final double checkpointChance;
     private PlaceInProgram place = PlaceInProgram.START;
     private Ending ending = Ending.NONE;
-    /** The request whose confirm got {@code LEASE_LOST}, until a later call has shown that its item is recorded. */
-    private Journal.@Nullable Request lostItem;
 
     public enum Temper {
         /** It has no deadlines. */
@@ -105,7 +100,6 @@ public final class ProgramRun {
                         .thenApply(state -> state.map(worker::placeIn).orElse(PlaceInProgram.START)),
                 result -> {
                     place = (PlaceInProgram) requireNonNull(result.value());
-                    lostItem = null;
                     require(place.number() >= saved, "a run resumed from before a saved checkpoint", this, saved);
                     execute();
                 });
@@ -136,13 +130,12 @@ public final class ProgramRun {
         Journal.Request request = journal.sent(
                 client.toString(), numbered.stream().flatMap(List::stream).toList());
         Map<Call, CompletableFuture<?>> futures = new HashMap<>();
-        client.follow(send(request, numbered, futures)).then(result -> {
+        client.follow(send(numbered, futures)).then(result -> {
             Status status = result.status();
             journal.ended(request, status);
             int used = hear(numbered, futures, result);
             if (OBJECTS_ANSWERS.contains(status)) {
                 place = place.afterCalls(used);
-                lostItem = null;
                 if (result.isOk() && atOnce < stages.size()) {
                     call(stages.subList(atOnce, stages.size()), dice.between(1, stages.size() - atOnce), false);
                 } else {
@@ -151,9 +144,7 @@ public final class ProgramRun {
             } else if (status == Status.DIVERGED) {
                 end(Ending.DIVERGED);
             } else if (status == Status.SUPERSEDED) {
-                if (!hasLostItemToTwin()) {
-                    journal.superseded(place.number());
-                }
+                journal.superseded(place.number());
                 resume();
             } else if (isAtStart) {
                 afterFailure(result, this::recover);
@@ -161,11 +152,6 @@ public final class ProgramRun {
                 afterFailure(result, () -> call(stages, atOnce, false));
             }
         });
-    }
-
-    /** Such a run gets {@code SUPERSEDED} without any checkpoint. */
-    private boolean hasLostItemToTwin() {
-        return lostItem != null && journal.hasTwin(lostItem);
     }
 
     private void recover() {
@@ -195,12 +181,11 @@ public final class ProgramRun {
         return numbered;
     }
 
-    private CompletableFuture<?> send(
-            Journal.Request sent, List<List<Call>> stages, Map<Call, CompletableFuture<?>> futures) {
+    private CompletableFuture<?> send(List<List<Call>> stages, Map<Call, CompletableFuture<?>> futures) {
         Call first = stages.getFirst().getFirst();
         Call last = stages.getLast().getLast();
         if (first.equals(last)) {
-            return futures.computeIfAbsent(first, _ -> sendAlone(sent, first.request()));
+            return futures.computeIfAbsent(first, _ -> SimulatedClient.submit(first.request(), limitedView(), true));
         }
         return limitedView().chainAsync(chain -> {
             for (List<Call> stage : stages) {
@@ -214,27 +199,6 @@ public final class ProgramRun {
             }
             return requireNonNull(futures.get(last));
         });
-    }
-
-    /** A receive and its confirm stand for a take. All runs choose alike, since a receive also records a lost lease. */
-    private CompletableFuture<@Nullable Object> sendAlone(Journal.Request sent, ModelRequest request) {
-        if (!request.method().equals("take") || request.name().hashCode() % 3 != 0) {
-            return SimulatedClient.submit(request, limitedView(), true);
-        }
-        SharedQueue queue = limitedView().queue(request.name());
-        return queue.receiveAsync()
-                .thenCompose(item -> {
-                    lostItem = null;
-                    return queue.confirmAsync(item.lease()).<@Nullable Object>thenApply(_ -> item.value());
-                })
-                .exceptionallyCompose(failure -> {
-                    if (Exchange.resultOf(null, failure, false).status() != Status.LEASE_LOST) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    boolean isReplayed = String.valueOf(failure.getMessage()).contains("an earlier run");
-                    lostItem = isReplayed ? null : sent;
-                    return sendAlone(sent, request);
-                });
     }
 
     /** Passes what the calls were told to the journal, and returns how many numbers they used if the request is settled. */
@@ -366,9 +330,7 @@ public final class ProgramRun {
         }
         Journal.Checkpoint checkpoint = journal.checkpointSent(place.number());
         client.follow(view().checkpointAsync(worker.stateOf(place))).then(result -> {
-            if (result.status() != Status.SUPERSEDED || !hasLostItemToTwin()) {
-                journal.ended(checkpoint, result.status());
-            }
+            journal.ended(checkpoint, result.status());
             if (result.isOk()) {
                 next.run();
             } else if (result.status() == Status.SUPERSEDED) {
@@ -383,8 +345,6 @@ public final class ProgramRun {
         client.follow(call.get()).then(result -> {
             if (result.isOk() || result.status() == Status.WAIT_LIMIT) {
                 next.accept(result);
-            } else if (result.status() == Status.SUPERSEDED && temper == Temper.FICKLE && hasLostItemToTwin()) {
-                end(Ending.DIVERGED); // It has gone on without that outcome, and cannot resume amid steps.
             } else {
                 afterFailure(result, () -> insist(call, next));
             }

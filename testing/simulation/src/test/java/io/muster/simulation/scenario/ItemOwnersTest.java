@@ -43,9 +43,12 @@ class ItemOwnersTest extends Story {
         CLOSE_FOR_GOOD
     }
 
+    /** A named client holds no lease. */
     static Stream<Arguments> takers() {
         return Stream.of(Use.values())
-                .flatMap(use -> Stream.of(Naming.values()).map(naming -> Arguments.of(use, naming)));
+                .flatMap(use -> Stream.of(Naming.values())
+                        .filter(naming -> naming == Naming.UNNAMED || use == Use.TAKE || use == Use.POLL)
+                        .map(naming -> Arguments.of(use, naming)));
     }
 
     @ParameterizedTest

@@ -89,23 +89,6 @@ class LeaseStoriesTest extends Story {
         assertThat(valueOf(jobs.sizeAsync())).isZero();
     }
 
-    @Test
-    void aNamedConfirmThatIsRefusedBehindAWaitKeepsItsItem() {
-        valueOf(jobs.putAsync("job"));
-        Muster ada = clientNamed("ada", b).muster();
-        long lease = valueOf(ada.queue(JOBS).receiveAsync()).lease();
-        var wait = ada.step("go").awaitAsync("value", TAG + "go", "await");
-
-        assertThat(ada.queue(JOBS).confirmAsync(lease).exceptionNow()).isInstanceOf(IllegalStateException.class);
-        assertThat(ada.withSequence(3).queue(JOBS).releaseAsync(lease).exceptionNow())
-                .isInstanceOf(DidNotHappenException.class);
-        world.runFor(20 * SECOND);
-        valueOf(other.muster().callAsync("value", TAG + "go", "set", 1).thenCompose(_ -> wait));
-
-        valueOf(ada.queue(JOBS).confirmAsync(lease));
-        assertThat(valueOf(jobs.sizeAsync())).isZero();
-    }
-
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void aDeleteBetweenAGrantAndItsConfirmEndsTheTake(boolean isNamed, boolean grantIsLost) {

@@ -41,7 +41,7 @@ class PermitStoriesTest extends Story {
         Muster view = isStep ? ada.step("lock") : ada;
         assertThatThrownBy(
                         () -> view.awaitAsync("semaphore", NAME, "acquire", 1).getNow(null))
-                .hasMessageContaining("a named client cannot acquire");
+                .hasMessageContaining("a named client cannot hold a lease");
         assertFree(1);
     }
 

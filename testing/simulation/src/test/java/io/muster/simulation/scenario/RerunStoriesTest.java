@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.ChainBrokenException;
 import io.muster.client.Muster;
 import io.muster.client.OutcomeUnknownException;
-import io.muster.client.SharedQueue;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.simulation.cluster.ClientSocket;
@@ -33,81 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RerunStoriesTest extends TaskStory {
     private static final byte[] STATE = {1};
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRerunGetsTheItemThatItsFirstRunReleased(boolean goesOnWithAStep) {
-        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
-        valueOf(jobs.putAsync("too hard"));
-        for (int run = 0; run < 2; run++) {
-            Muster ada = clientNamed("ada", c).muster();
-            var item = ada.queue(ON_A).receiveAsync();
-            assertThat(valueOf(item.thenApply(SharedQueue.Item::value))).isEqualTo("too hard");
-            valueOf(ada.callAsync("queue", ON_A, "release", item.join().lease()));
-            Muster next = goesOnWithAStep ? ada.step("next") : ada;
-            assertThat(valueOf(next.counter(ON_B).incrementAndGetAsync())).isEqualTo(1L);
-            valueOf(jobs.deleteAsync());
-        }
-    }
-
-    /** Its next receive may be the next round's, which must not get this round's item. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRerunThatReleasesAConfirmedItemMustResumeToGetItAgain(boolean hasKey) {
-        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
-        Stream.of("confirmed", "next").forEach(item -> valueOf(jobs.putAsync(item)));
-        valueOf(queueOf(clientNamed("ada", c), hasKey).takeAsync());
-        SimulatedClient rerun = clientNamed("ada", c);
-        assertThat(receiveAndRelease(rerun, hasKey)).isEqualTo("confirmed");
-
-        assertThat(resultOf(rerun.follow(queueOf(rerun, hasKey).receiveAsync())).status())
-                .isEqualTo(Status.SUPERSEDED);
-        assertThat(save(rerun, 1)).isEqualTo(Status.SUPERSEDED);
-
-        assertThat(valueOf(rerun.muster().resumeAsync())).isEmpty();
-        var item = valueOf(queueOf(rerun, hasKey).receiveAsync());
-        assertThat(item.value()).isEqualTo("confirmed");
-        valueOf(rerun.muster().queue(ON_A).confirmAsync(item.lease()));
-        assertThat(valueOf(rerun.muster().queue(ON_A).takeAsync())).isEqualTo("next");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void twinsThatReleaseTheSameItemStayInStep(boolean hasKey) {
-        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
-        Stream.of("not mine", "mine").forEach(item -> valueOf(jobs.putAsync(item)));
-        List<SimulatedClient> twins = List.of(clientNamed("ada", c), clientNamed("ada", c));
-        twins.forEach(twin -> assertThat(receiveAndRelease(twin, hasKey)).isEqualTo("not mine"));
-        valueOf(jobs.takeAsync());
-
-        twins.forEach(twin -> assertThat(receiveAndRelease(twin, hasKey)).isEqualTo("mine"));
-
-        twins.forEach(twin -> assertThat(save(twin, 1)).isEqualTo(Status.OK));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void oneThatReleasedAnotherItemThanItsTwinGotMustResume(boolean hasKey, boolean twinConfirms) {
-        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
-        Stream.of("x", "y").forEach(item -> valueOf(jobs.putAsync(item)));
-        SimulatedClient late = clientNamed("ada", c);
-        SimulatedClient ahead = clientNamed("ada", c);
-        assertThat(receiveAndRelease(late, hasKey)).isEqualTo("x");
-        valueOf(jobs.takeAsync());
-        SharedQueue twins = queueOf(ahead, hasKey);
-        long lease = valueOf(twins.receiveAsync()).lease();
-        valueOf(twinConfirms ? twins.confirmAsync(lease) : twins.releaseAsync(lease));
-        grow(ahead, "steps", 0);
-
-        assertThat(save(late, 1)).isEqualTo(Status.SUPERSEDED);
-        for (Muster view : List.of(late.muster(), late.muster().step("next"))) {
-            assertThat(resultOf(late.follow(view.counter(ON_B).getAsync())).status())
-                    .isEqualTo(Status.SUPERSEDED);
-        }
-
-        assertThat(valueOf(late.muster().resumeAsync())).isEmpty();
-        assertThat(receiveAndRelease(late, hasKey)).isEqualTo("y");
-    }
-
     @Test
     void aRunWhoseTwinHasTakenOverUnnoticedGetsThatOnesItem() {
         Stream.of("x", "y")
@@ -117,43 +41,9 @@ class RerunStoriesTest extends TaskStory {
         Stream.of(late, ahead).forEach(run -> valueOf(run.muster().counter(ON_B).getAsync()));
         valueOf(ahead.muster().queue(ON_A).takeAsync());
 
-        assertThat(receiveAndRelease(late, false)).isEqualTo("x");
-    }
-
-    /** Its next receive may be the next round's, which must not get the twin's item of this round. */
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void soMustOneThatLostItsItem(boolean hasKey, boolean twinIsFirst) {
-        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
-        Stream.of("x", "y").forEach(item -> valueOf(jobs.putAsync(item)));
-        SimulatedClient late = clientNamed("ada", c);
-        SimulatedClient ahead = clientNamed("ada", c);
-        long lost = valueOf(queueOf(late, hasKey).receiveAsync()).lease();
-        long twins = valueOf(queueOf(ahead, hasKey).receiveAsync()).lease();
-        valueOf(jobs.releaseAsync(lost));
-        Runnable lose =
-                () -> assertThat(resultOf(late.follow(late.muster().queue(ON_A).confirmAsync(lost)))
-                                .status())
-                        .isEqualTo(Status.LEASE_LOST);
-        Runnable getAhead = () -> valueOf(ahead.muster().queue(ON_A).confirmAsync(twins));
-        (twinIsFirst ? List.of(getAhead, lose) : List.of(lose, getAhead)).forEach(Runnable::run);
-
-        assertThat(resultOf(late.follow(queueOf(late, hasKey).receiveAsync())).status())
-                .isEqualTo(Status.SUPERSEDED);
-        assertThat(save(late, 1)).isEqualTo(Status.SUPERSEDED);
-
-        assertThat(valueOf(late.muster().resumeAsync())).isEmpty();
-        assertThat(valueOf(queueOf(late, hasKey).receiveAsync()).value()).isEqualTo("y");
-    }
-
-    private Object receiveAndRelease(SimulatedClient run, boolean hasKey) {
-        var item = valueOf(queueOf(run, hasKey).receiveAsync());
-        valueOf(run.muster().queue(ON_A).releaseAsync(item.lease()));
-        return item.value();
-    }
-
-    private static SharedQueue queueOf(SimulatedClient run, boolean hasKey) {
-        return (hasKey ? run.muster().step("job") : run.muster()).queue(ON_A);
+        assertThat(valueOf(late.muster().queue(ON_A).takeAsync())).isEqualTo("x");
+        assertThat(valueOf(clientOf(c).muster().queue(ON_A).pollAsync(Duration.ofSeconds(1))))
+                .isEqualTo("y");
     }
 
     @Test
@@ -185,7 +75,7 @@ class RerunStoriesTest extends TaskStory {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"steps", "loops", "receives"})
+    @ValueSource(strings = {"steps", "loops", "takes"})
     void aSlowRunCannotReplaceALaterCheckpointHoweverOftenItSaves(String work) {
         SimulatedClient ahead = clientNamed("ada", c);
         SimulatedClient behind = clientNamed("ada", c);
@@ -201,7 +91,7 @@ class RerunStoriesTest extends TaskStory {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"steps", "loops", "receives"})
+    @ValueSource(strings = {"steps", "loops", "takes"})
     void norCanOneThatHadSavedBeforeItWasOvertaken(String work) {
         SimulatedClient ahead = clientNamed("ada", c);
         SimulatedClient behind = clientNamed("ada", c);
@@ -219,7 +109,7 @@ class RerunStoriesTest extends TaskStory {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"steps", "loops", "receives"})
+    @ValueSource(strings = {"steps", "loops", "takes"})
     void norCanOneWhoseOtherThreadIsFurtherOn(String work) {
         SimulatedClient ahead = clientNamed("ada", c);
         SimulatedClient late = clientNamed("ada", c);
@@ -283,9 +173,7 @@ class RerunStoriesTest extends TaskStory {
             case "loops" -> valueOf(run.muster().tasks(SET + tree, 1).runAsync(_ -> completedFuture(null)));
             default -> {
                 valueOf(clientOf(c).muster().queue(ON_A).putAsync(tree));
-                valueOf(run.muster()
-                        .queue(ON_A)
-                        .confirmAsync(valueOf(step.queue(ON_A).receiveAsync()).lease()));
+                valueOf(step.queue(ON_A).takeAsync());
             }
         }
     }
@@ -339,22 +227,6 @@ class RerunStoriesTest extends TaskStory {
 
         assertReturns(late.follow(late.muster().counter(ON_B).incrementAndGetAsync()), 2);
         assertThat(callAfterStepAndLoop("resumes").number()).isEqualTo(2);
-    }
-
-    @Test
-    void aStepMayComeWhileAReceiveWaitsInOneRunAndHoldsItsItemInAnother() {
-        for (boolean waits : new boolean[] {true, false}) {
-            SimulatedClient ada = clientNamed("ada", c);
-            SharedQueue jobs = ada.muster().queue(ON_A);
-            var item = jobs.receiveAsync();
-            world.runFor(SECOND);
-            assertThat(item.isDone()).isNotEqualTo(waits);
-            grow(ada, "steps", 0);
-            valueOf(clientOf(c).muster().queue(ON_A).putAsync("job"));
-            valueOf(jobs.confirmAsync(valueOf(item).lease()));
-
-            assertReturns(ada.follow(ada.muster().counter(ON_B).incrementAndGetAsync()), 2);
-        }
     }
 
     private SimulatedClient runPastStepAndLoop(boolean isInside) {
@@ -456,23 +328,5 @@ class RerunStoriesTest extends TaskStory {
                 .isInstanceOfSatisfying(
                         ChainBrokenException.class,
                         broken -> assertThat(broken.status()).isEqualTo(Status.WAIT_LIMIT));
-    }
-
-    @Test
-    void aReleasedItemDoesNotTakeTheNumberOfACallInDoubt() {
-        valueOf(clientOf(c).muster().queue(ON_A).putAsync("job"));
-        Muster ada = clientNamed("ada", c).muster();
-        long lease = valueOf(ada.queue(ON_A).receiveAsync()).lease();
-        valueOf(clientOf(c).muster().queue(ON_A).releaseAsync(lease));
-        ada.queue(ON_A).confirmAsync(lease).cancel(false);
-        var wait = ada.awaitAsync("value", ON_B, "await");
-        world.runFor(SECOND);
-        wait.cancel(false);
-        var _ = ada.queue(ON_A).releaseAsync(lease);
-
-        var saved = ada.checkpointAsync(STATE);
-        world.runFor(SECOND);
-
-        assertThat(saved.exceptionNow()).hasMessageContaining("is not the call that an earlier run made there");
     }
 }
