@@ -63,28 +63,29 @@ def offset_from(host: str) -> float:
     return min(answers)[1]
 
 
-def sample_machine(offset: float) -> list[float]:
+def sample_machine(options: argparse.Namespace) -> list[float]:
     def lines(name: str) -> list[list[str]]:
         return [line.split() for line in Path("/proc", name).read_text().splitlines()]
 
     cpu = lines("stat")[0][1 : 1 + len(CPU_STATES)]
     disk_ms = max(int(disk[12]) for disk in lines("diskstats"))
-    sent = max(int(link[9]) for link in lines("net/dev")[2:])
+    (sent,) = (int(link[9]) for link in lines("net/dev") if link[0] == f"{options.link}:")
     tcp = dict(zip(*(line for line in lines("net/snmp") if line[0] == "Tcp:")))
-    return [time.monotonic() + offset, *map(int, cpu), disk_ms, sent, int(tcp["RetransSegs"])]
+    return [time.monotonic() + options.offset, *map(int, cpu), disk_ms, sent, int(tcp["RetransSegs"])]
 
 
-def samples_until(stop: threading.Event, offset: float) -> numpy.ndarray:
+def samples_until(stop: threading.Event, options: argparse.Namespace) -> numpy.ndarray:
     samples = []
     while not stop.wait(_SAMPLE_EVERY_SECONDS):
-        samples.append(sample_machine(offset))
+        samples.append(sample_machine(options))
     return numpy.array(samples)
 
 
 def watch(options: argparse.Namespace) -> None:
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    samples = samples_until(stop, offset_from(options.clock))
+    options.offset = offset_from(options.clock)
+    samples = samples_until(stop, options)
     numpy.savez_compressed(options.out / f"node-{socket.gethostname()}", samples=samples)
 
 
@@ -138,7 +139,7 @@ def work(options: argparse.Namespace) -> None:
         worker.start()
     stop = threading.Event()
     threading.Thread(target=lambda: ([worker.join() for worker in workers], stop.set())).start()
-    samples = samples_until(stop, options.offset)
+    samples = samples_until(stop, options)
     if failed := sum(worker.exitcode != 0 for worker in workers):
         raise SystemExit(f"{failed} workers have failed")
     # As steps of 10 microseconds, which compress well.
@@ -152,6 +153,7 @@ def main() -> None:
     parser.add_argument("job", choices=jobs)
     parser.add_argument("--clock", default="127.0.0.1", metavar="HOST")
     parser.add_argument("--out", type=Path, default=Path(), metavar="FOLDER")
+    parser.add_argument("--link", default="lo", metavar="NAME", help="the network interface whose bytes are counted")
     parser.add_argument("--run", metavar="NAME")
     parser.add_argument("--part", default="0/1", metavar="I/N")
     parser.add_argument("--workers", type=int, default=16, help="on all machines together")

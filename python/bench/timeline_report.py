@@ -49,6 +49,11 @@ class Record:
         return {name: numpy.array([of(each, k) for each in self.samples[role]]) for k, name in enumerate(SAMPLED)}
 
 
+def steal_in(grown: dict[str, numpy.ndarray]) -> numpy.ndarray:
+    """The percentage of a machine's time that its host withheld."""
+    return 100 * grown["steal"] / numpy.maximum(1, sum(grown[state] for state in CPU_STATES))
+
+
 def row(*cells: object) -> None:
     print("|", " | ".join(f"{cell:,.1f}" if isinstance(cell, float) else str(cell) for cell in cells), "|")
 
@@ -91,9 +96,11 @@ def print_tail(record: Record) -> None:
     lasts = numpy.bincount(record.machine[arrivals.argmax(axis=1)], minlength=record.machine.max() + 1)
     cpu = sum(record.spent_in(record.cpu, phase) for phase in range(len(PHASES))).mean(axis=0)
     cpu_ms = 1000 * numpy.bincount(record.machine, cpu) / numpy.bincount(record.machine)
-    print(f"A worker's CPU for a round on the median machine: {numpy.median(cpu_ms):.2f} ms")
+    stolen = steal_in(record.growth("workers", record.begins, record.begins + record.lengths)).mean(axis=1)
+    row("Machine", "Rounds in which it had the last worker", "A worker's CPU for a round, ms", "Steal, %")
+    row("median", "", numpy.median(cpu_ms), numpy.median(stolen))
     for machine in numpy.argsort(-lasts)[:3]:
-        print(f"Machine {machine} had the last worker in {lasts[machine]} rounds, and took {cpu_ms[machine]:.2f} ms")
+        row(machine, lasts[machine], cpu_ms[machine], stolen[machine])
     print()
     is_slow = record.lengths > _SLOW * numpy.median(record.lengths)
     row("Rounds", "Count", "Mean, ms", "Machines", "Segments sent again", "Worst machine's steal, %", "Its disk, ms")
@@ -101,8 +108,7 @@ def print_tail(record: Record) -> None:
         for role in record.samples if chosen.any() else ():
             begins, lengths = record.begins[chosen], record.lengths[chosen]
             grown = record.growth(role, begins, begins + lengths)
-            steal = 100 * grown["steal"] / numpy.maximum(1, sum(grown[state] for state in CPU_STATES))
-            causes = grown["resent_segments"].sum(axis=0), steal.max(axis=0), grown["disk_ms"].max(axis=0)
+            causes = grown["resent_segments"].sum(axis=0), steal_in(grown).max(axis=0), grown["disk_ms"].max(axis=0)
             row(name, len(lengths), 1000 * lengths.mean(), role, *(each.mean() for each in causes))
 
 
