@@ -40,7 +40,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Few tests run long enough to repay the optimizing compiler. -->
     <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED</argLine>
-    <errorprone.checks>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
+    <errorprone.checks>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -XepExcludedPaths:${errorprone.skipped}</errorprone.checks>
+    <!-- The paths that are not linted, as a regular expression. The quick check sets it. -->
+    <errorprone.skipped>none</errorprone.skipped>
   </properties>
 
   <dependencyManagement>

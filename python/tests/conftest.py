@@ -17,9 +17,17 @@ from proxy import Proxy
 import muster
 
 ROOT = Path(__file__).resolve().parents[2]
+CLUSTER_FIXTURES = {"cluster", "doomed_cluster", "lone_node", "other", "secured"}
 
 # These nodes do not live long enough to repay the optimizing compiler.
 os.environ.setdefault("MUSTER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xms64m")
+
+
+def pytest_collection_modifyitems(items):
+    """Marks the tests that need nodes or train forests."""
+    for item in items:
+        if CLUSTER_FIXTURES.intersection(item.fixturenames) or "forest" in item.path.name:
+            item.add_marker(pytest.mark.slow)
 
 
 def command(*arguments):

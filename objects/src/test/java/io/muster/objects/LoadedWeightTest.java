@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What fitted a node must fit it after a restart or a restore. {@link FakeHost#reload} checks that nothing weighs more. */
+@Tag("slow")
 class LoadedWeightTest {
     private static final List<ElementType> TYPES = List.of(ElementType.values());
     private static final int[] LENGTHS = {1, 2, 3, 8, 63, 64, 65, 1030, 9000, 70_000};

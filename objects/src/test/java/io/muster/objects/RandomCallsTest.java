@@ -22,10 +22,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sends good, bad and damaged calls to an object, and to a twin that is often rebuilt from its parts. */
+@Tag("slow")
 class RandomCallsTest {
     private static final List<Object> VALUES = Arrays.asList(
             null,

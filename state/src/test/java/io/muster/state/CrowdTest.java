@@ -32,11 +32,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Fleets whose calls come in lists, beside a group that is given the same calls one by one. */
+@Tag("slow")
+@net.jqwik.api.Tag("slow")
 class CrowdTest {
     static final long MOST_BYTES_PER_ROW = 130;
 

@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever small calls can make long is held within the room of those calls, and is saved and restored in short pieces. */
+@Tag("slow")
 class LongRecordsTest {
     private static final int LONGEST = Limits.MAX_VECTOR_LENGTH;
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Applies short calls to large states in a process whose heap has no room for a second copy. They follow the rules of
  * version 3, since a log of that release may hold them already. Those of deep sums follow today's.
  */
+@Tag("slow")
 class WorkingCopiesTest {
     enum Story {
         SPARSE_MERGE_INTO_EVERY_STORED_VECTOR(72),

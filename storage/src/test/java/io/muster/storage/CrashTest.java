@@ -12,10 +12,13 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
+@net.jqwik.api.Tag("slow")
 public class CrashTest {
     @Property(tries = 25, seed = "1", shrinking = ShrinkingMode.OFF)
     void aCrashAtEveryStepKeepsAllThatWasSynced(@ForAll long seed, @ForAll boolean losesPower) {

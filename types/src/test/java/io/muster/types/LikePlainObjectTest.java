@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployed object answers as the same class does as a plain object, or else refuses the call and changes nothing. */
+@Tag("slow")
 class LikePlainObjectTest {
     private static final int BATCHES = Integer.getInteger("types.batches", 2);
     private static final int CLASSES_PER_BATCH = 60;

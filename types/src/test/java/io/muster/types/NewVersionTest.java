@@ -10,12 +10,14 @@ import io.muster.protocol.Values;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A deploy that changes a field's type keeps its value, or else the object's calls fail. */
+@Tag("slow")
 class NewVersionTest {
     private static final String MISFIT = "the stored object does not fit";
 

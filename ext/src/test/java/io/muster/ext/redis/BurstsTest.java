@@ -28,6 +28,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Sends every method and Redis command in bursts, in shapes that are short to send and large to hold. A burst is one log
  * entry, so only the state's own checks stand between it and the heap.
  */
+@Tag("slow")
 class BurstsTest {
     private static final GroupStates STATES =
             new GroupStates(BuiltInTypes.all(), Replica.FORGET_MILLIS, Extensions.forReplay());

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A replica's state depends on its log alone: not on its heap, nor on the forms that a snapshot gives its values. */
 @Isolated
+@Tag("slow")
 class ReloadedReplicaTest {
     private static final String NAME = "{k}0";
     private static final int SLOT = Slots.ofName(NAME);

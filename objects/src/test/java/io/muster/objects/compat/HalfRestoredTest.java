@@ -10,9 +10,11 @@ import io.muster.protocol.SparseDoubles;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A folder of release 0.3.0 may have a snapshot from the middle of a restore, and the rest of that restore in its log. */
+@Tag("slow")
 class HalfRestoredTest {
     @Test
     void aSumThatWasSavedAsAResultTakesItsLaterPieces() {

@@ -9,11 +9,13 @@ import io.muster.placement.map.Member;
 import io.muster.placement.map.Zones;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class FittingTest {
     private static final long MB = 1_000_000;
 

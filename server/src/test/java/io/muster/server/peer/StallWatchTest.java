@@ -22,8 +22,10 @@ import java.nio.ByteOrder;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class StallWatchTest {
     private static final int SOL_SOCKET = 1;
     private static final int SO_ATTACH_FILTER = 26;

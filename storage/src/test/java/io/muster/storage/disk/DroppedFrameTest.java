@@ -9,9 +9,11 @@ import io.muster.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A frame that one start dropped stays dropped, whatever becomes of its bytes. */
+@Tag("slow")
 class DroppedFrameTest {
     private static final String FIRST = FileNames.segment(1);
 
