@@ -126,13 +126,17 @@ final class LogWriter {
         bytesSinceLook += Math.max(bytes, BYTES_PER_LOOK / FRAMES_PER_LOOK);
     }
 
+    /** It runs again if what follows the sync finds no room, which the obsolete files may be holding. */
     private void syncFrame(int paddingBytes) throws IOException {
         segments.sync();
+        for (Flush flush : flushes) {
+            flush.obsoleteFiles().forEach(segments::deleteInBackground);
+            flush.obsoleteFiles().clear();
+        }
         for (Flush flush : flushes) {
             for (Change change : flush.changes()) {
                 segments.onDurable(change);
             }
-            flush.obsoleteFiles().forEach(segments::deleteInBackground);
         }
         Progress progress = flushes.getLast().progress();
         flushes.clear();
