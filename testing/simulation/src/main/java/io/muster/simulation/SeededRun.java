@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.GroupPlacement;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
@@ -40,6 +41,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -228,7 +230,7 @@ public final class SeededRun {
         await("the clients' calls", () -> workloads.stream().allMatch(Workload::isFinished));
         cluster.liveClients().forEach(SimulatedClient::checkThatItLosesNoItem);
         cluster.history().check();
-        await("a healthy cluster", () -> cluster.health().isHealthy());
+        await("a healthy cluster", () -> cluster.health().isHealthy(), true);
     }
 
     /** Whether all that is left to do is for a replica to fetch the group's state, which takes room. */
@@ -255,13 +257,13 @@ public final class SeededRun {
         return world.tally().of("answer FULL") + world.tally().of("answer NO_ROOM (unknown)");
     }
 
-    /** Whether some node is full, or would lack these bytes once it had caught up with its groups. */
-    private boolean isAnyNodeShortOf(long wantedBytes) {
+    /** Whether some node is full, or would lack these bytes once it had caught up with these groups of its own. */
+    private boolean isAnyNodeShortOf(long wantedBytes, Function<GroupPlacement, List<Integer>> nodesOf) {
         ClusterHealth health = cluster.health();
         return cluster.members().stream().anyMatch(machine -> {
             RunningNode node = machine.running();
             long due = cluster.newestMap().groups().stream()
-                    .filter(group -> group.nodes().contains(machine.id()))
+                    .filter(group -> nodesOf.apply(group).contains(machine.id()))
                     .mapToLong(group -> health.bytesOf(group.id()))
                     .sum();
             return node != null
@@ -330,12 +332,18 @@ public final class SeededRun {
     }
 
     private void await(String what, BooleanSupplier goal) {
+        await(what, goal, false);
+    }
+
+    /** @param needsMoves whether it also waits for the planned moves, which do not begin while their nodes lack the room */
+    private void await(String what, BooleanSupplier goal, boolean needsMoves) {
         long end = world.now() + PROGRESS_LIMIT + (mayGiveMoreRoom ? STALL : 0);
         while (mayGiveMoreRoom && world.now() < end) {
             long before = shortages();
             if (world.pollUntil(goal, 100 * MILLISECOND, STALL)) {
                 return;
-            } else if (isAnyNodeShortOf(shortages() > before ? roomForLargestCall() : 0)) {
+            } else if (isAnyNodeShortOf(shortages() > before ? roomForLargestCall() : 0, GroupPlacement::nodes)
+                    || (needsMoves && isAnyNodeShortOf(0, GroupPlacement::intended))) {
                 giveMoreRoom();
             }
         }
