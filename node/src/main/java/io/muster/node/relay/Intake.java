@@ -5,6 +5,7 @@ import io.muster.node.bulk.Inlets;
 import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * so its further calls stay in its socket and its sender slows down. Bulk comes in through the {@link Inlets}.
  */
 final class Intake {
+    private static final List<Share> EITHER_SHARE = List.of(Share.RESERVE, Share.COMMON);
+
     final Inlets inlets;
 
     private final Map<Session, Queue<ClientRequest>> held = new LinkedHashMap<>();
@@ -99,18 +102,25 @@ final class Intake {
         return relay.shares.withRoom(session.mayUseReserve(length));
     }
 
-    /** For the first call that the session has held. */
+    /**
+     * For the first call that the session has held. It stands in line for every share that it may use, and takes the first
+     * that has room. Otherwise later calls would pass it through one share for as long as slow calls held the other.
+     */
     private void joinLine(Session session, int length) {
-        Share share = session.mayUseReserve(length) ? Share.RESERVE : Share.COMMON;
-        Credits credits = relay.shares.of(share);
         long bytes = PendingCall.weightOf(length);
-        credits.request(
-                bytes,
-                Fill.ALL,
-                () -> relayThread.execute(() -> {
+        List<Runnable> waysOut = new ArrayList<>(2);
+        for (Share share : session.mayUseReserve(length) ? EITHER_SHARE : List.of(Share.COMMON)) {
+            Credits credits = relay.shares.of(share);
+            Runnable granted = () -> {
+                if (!waysOut.isEmpty()) {
+                    waysOut.forEach(Runnable::run);
+                    waysOut.clear();
                     admitHeld(session, share);
-                    credits.giveBack(bytes);
-                }));
+                }
+                credits.giveBack(bytes);
+            };
+            waysOut.add(credits.request(bytes, Fill.ALL, () -> relayThread.execute(granted)));
+        }
     }
 
     /** Takes the session's first call into the share that has been granted, and as many more as find room at once. */

@@ -141,6 +141,34 @@ class RelayOverloadTest {
         assertThat(stuck.paused).isFalse();
     }
 
+    /** The reserve is held by calls that nobody answers, and the common share only for a moment. */
+    @Test
+    void aSmallCallInLineGetsInBeforeThoseThatComeAfterIt() {
+        while (home.relay.shares.withRoom(true) == Share.RESERVE) {
+            new Client().call("counter", "add", 0);
+        }
+        run(1);
+        home.forwarded.clear();
+        while (home.relay.shares.withRoom(true) == Share.COMMON) {
+            new Client().call("counter", "add", 0);
+        }
+        Client early = new Client();
+        early.call("counter", "add", 0);
+        run(1);
+        assertThat(early.paused).isTrue();
+
+        answerUntilQuiet();
+        Client late = new Client();
+        late.call("counter", "add", 0);
+        answerUntilQuiet();
+        assertThat(late.statuses).containsExactly(Status.OK);
+        assertThat(early.statuses).containsExactly(Status.OK);
+        assertThat(early.paused).isFalse();
+        assertThat(home.relay.shares.of(Share.RESERVE).hasLine()).isFalse();
+        assertThat(home.relay.shares.of(Share.COMMON).hasRoomFor(BUDGET, Fill.ALL))
+                .isTrue();
+    }
+
     /** Far more than fit among the waiting: the rest are handed back, and are asked for again once waits end. */
     @Test
     void everyPartyArrivesThoughThereIsNoRoomForThemAllToWait() {
