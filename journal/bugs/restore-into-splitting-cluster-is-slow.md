@@ -1,6 +1,6 @@
-# A restore into a cluster that splits is slower than the simulator allows
+# A restore into a cluster that split sent every batch to every part
 
-**Open.** Found by the simulator, in seed 1400008330, at 8b50a241c and at e61efda86. The seed still fails.
+**Found by** the simulator, in seed 1400008330, at 8b50a241c, e61efda86 and 6ea61fd4.
 
 **How it shows.** "No progress after the faults stopped", with 33 groups closed by an unfinished restore, at 1,312 simulated seconds.
 
@@ -27,12 +27,18 @@ Ten puts of 90 KB, one at a time, on that seed's disk and network with no faults
 
 A real node has a queue of at least 8 MiB and log files of 32 MiB. So only the first of the three causes reaches users, and it costs them time.
 
-**Why it is not fixed.** None of these was tried:
+**Fix.** The command keeps one lane of numbered batches for each group. It had seemed that sending each part only its own would change how batches are numbered.
+It does not: a part inherits the number of its parent's last batch, and each answer says where its group ends. So a lane that gets several answers becomes several lanes, which go on
+from that number. Only the batch that meets the split and the one already filled go to every part. No node changes, and a cluster of any release takes it.
 
-- A lower rate in `Restoration` would only loosen the check. A sound one would come from each seed's settings, as `Setup.nanosToLog` does, and count the
-  syncs of a new log file. It would be stricter for most seeds, so it needs a campaign of its own and a review.
-- The command could send each part only what it owns, or send to all parts at once. That changes how batches are numbered or how many a node must hold,
-  which is too much risk just before a release for a gain in speed alone.
+| 125 MiB into one group that becomes 32 | Bytes logged |
+|---|---|
+| One lane for good | 32 times as many |
+| Lanes that branch | under 1.2 times |
 
-**Test.** `SlowRestoreTest.theSlowestClusterLogsBatchesAtThePaceThatARestoreIsAllowed` is expected to fail, with about 25,500 bytes a second. It shows the
-shortfall in pace and not the split, which takes the whole seed.
+The simulator's `Restoration` makes the same calls as the command, so it branches too, and as late. Its limits are unchanged. With that, the seed passes on 6ea61fd4 in 243 simulated seconds.
+
+**Not chosen.** Holding splits back during a restore would take away the cure for one that runs out of room, which is to add nodes. A lower rate in `Restoration` would only loosen the check.
+
+**Tests.** `LoadingTest`. `SlowRestoreTest.theSlowestClusterLogsBatchesAtThePaceThatARestoreIsAllowed` is still expected to fail, with about 25,500 bytes a second. That is the simulator's
+allowance for repeated bytes, of which a restore now has few.

@@ -17,11 +17,16 @@ final class Loading implements Unpacker.Sink {
     private static final int BATCH_UNPACKED_BYTES = 4 << 20;
     private static final int CALL_BYTES = 4 << 20;
 
-    private final Ranges ranges;
+    private final Sender ranges;
     private final long attempt;
     private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
 
-    Loading(Ranges ranges, List<Ranges.Answer> groups, long attempt) {
+    /** As {@link Ranges#changeAsync}. */
+    interface Sender {
+        CompletableFuture<List<Ranges.Answer>> changeAsync(int start, int end, String method, Object... arguments);
+    }
+
+    Loading(Sender ranges, List<Ranges.Answer> groups, long attempt) {
         this.ranges = ranges;
         this.attempt = attempt;
         groups.forEach(group -> lanes.put(group.start(), new Lane(group.start(), group.end())));
@@ -30,7 +35,7 @@ final class Loading implements Unpacker.Sink {
     @Override
     public void accept(int start, int end, ByteWriter piece) {
         for (int slot = start; slot < end; ) {
-            Lane lane = lanes.floorEntry(slot).getValue();
+            Lane lane = laneOf(slot);
             if (lane.batch.raw(piece.array(), 0, piece.size()).size() >= BATCH_BYTES) {
                 lane.send();
             }
@@ -40,25 +45,28 @@ final class Loading implements Unpacker.Sink {
 
     @Override
     public void expect(int slot, long unpackedBytes) {
-        Lane lane = lanes.floorEntry(slot).getValue();
-        if (lane.unpackedBytes + unpackedBytes > BATCH_UNPACKED_BYTES) {
-            lane.send();
+        if (laneOf(slot).unpackedBytes + unpackedBytes > BATCH_UNPACKED_BYTES) {
+            laneOf(slot).send();
         }
-        lane.unpackedBytes += unpackedBytes;
+        laneOf(slot).unpackedBytes += unpackedBytes;
+    }
+
+    private Lane laneOf(int slot) {
+        return lanes.floorEntry(slot).getValue();
     }
 
     /** Returns once every piece is committed. */
     void flush() {
-        lanes.values().forEach(Lane::send);
+        List.copyOf(lanes.values()).forEach(Lane::send);
         lanes.values().forEach(lane -> lane.underWay.join());
     }
 
-    /** The slots that one group had at the start. Should it split, each batch goes to every part. */
+    /** The slots that one group had when it last answered. If it has split since, a batch goes whole to every part. */
     private final class Lane {
         final int start;
         final int end;
         final ByteWriter batch = new ByteWriter();
-        CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
+        CompletableFuture<List<Ranges.Answer>> underWay = CompletableFuture.completedFuture(List.of());
         long sent;
         long unpackedBytes;
 
@@ -68,10 +76,11 @@ final class Loading implements Unpacker.Sink {
         }
 
         void send() {
+            List<Ranges.Answer> parts = List.of();
             for (int from = 0; from < batch.size(); from += CALL_BYTES) {
                 int to = Math.min(batch.size(), from + CALL_BYTES);
                 byte[] bytes = Arrays.copyOfRange(batch.array(), from, to);
-                underWay.join();
+                parts = underWay.join();
                 boolean complete = to == batch.size();
                 long room = complete ? unpackedBytes : 0;
                 underWay = ranges.changeAsync(start, end, "restore-load", attempt, ++sent, bytes, complete, room);
@@ -81,6 +90,19 @@ final class Loading implements Unpacker.Sink {
             }
             unpackedBytes = 0;
             batch.clear();
+            if (parts.size() > 1) {
+                parts.forEach(this::branchOff);
+            }
+        }
+
+        /** A part has had all the batches of the group that it split from, so its numbers go on from theirs. */
+        private void branchOff(Ranges.Answer part) {
+            Lane branch = new Lane(part.start(), part.end());
+            branch.sent = sent;
+            branch.underWay = underWay.thenApply(answers -> answers.stream()
+                    .filter(answer -> answer.start() >= branch.start && answer.start() < branch.end)
+                    .toList());
+            lanes.put(branch.start, branch);
         }
     }
 }

@@ -67,7 +67,7 @@ public final class RestoreCommand implements Callable<Integer> {
                         .orElse(0)
                 + ThreadLocalRandom.current().nextLong(1, 1L << 40);
         try (SpillFile spill = new SpillFile()) {
-            Loading loading = new Loading(ranges, begin(ranges, groups, attempt, backup), attempt);
+            Loading loading = new Loading(ranges::changeAsync, begin(ranges, groups, attempt, backup), attempt);
             Map<Integer, Unpacker> unpackers = new TreeMap<>();
             Unpacker.Numbers numbers = new Unpacker.Numbers();
             BackupFile.Summary read = BackupFile.read(

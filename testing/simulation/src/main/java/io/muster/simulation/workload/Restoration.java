@@ -2,21 +2,25 @@ package io.muster.simulation.workload;
 
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.muster.placement.map.GroupPlacement;
 import io.muster.protocol.ByteWriter;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.core.Slots;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /** Restores a backup into a new cluster by the calls that {@code muster restore} makes, and then reads every object. */
 public final class Restoration implements Workload {
@@ -29,66 +33,104 @@ public final class Restoration implements Workload {
     private final Cluster cluster;
     private final SimulatedBackup backup;
     private final Dice dice;
-    private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
-    private int lanesLoaded;
+    private final long batchBytes;
+    private int lanesLeft;
     private long repeatedBytes;
     private long advancedAt;
     private boolean restored;
     private boolean finishing;
     private int compared;
 
-    /** The slots that one group had at the start. Should it split, each batch goes to every part. */
-    private record Lane(int start, int end, List<ByteWriter> batches) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Piece(int start, int end, byte[] bytes) {}
+
+    /**
+     * The slots that one group had when it last answered. If it has split since, a batch goes whole to every part.
+     *
+     * @param pieces those that are still to be sent
+     */
+    private record Lane(int start, int end, Queue<Piece> pieces) {
+        static Lane of(int start, int end, Collection<Piece> among) {
+            return new Lane(
+                    start,
+                    end,
+                    among.stream()
+                            .filter(piece -> piece.start < end && piece.end > start)
+                            .collect(Collectors.toCollection(ArrayDeque::new)));
+        }
+    }
 
     public Restoration(Cluster cluster, SimulatedBackup backup) {
         this.cluster = cluster;
         this.backup = backup;
         dice = cluster.world().newDice();
-        cluster.newestMap()
-                .groups()
-                .forEach(group -> lanes.put(group.id(), new Lane(group.id(), group.end(), new ArrayList<>())));
-        cutIntoBatches(dice.spread(4 << 10, 128 << 10));
+        batchBytes = dice.spread(4 << 10, 128 << 10);
+        List<Piece> pieces = new ArrayList<>();
+        backup.unpackTo((start, end, piece) -> pieces.add(new Piece(start, end, piece.toArray())));
+        List<Lane> lanes = cluster.newestMap().groups().stream()
+                .sorted(Comparator.comparingInt(GroupPlacement::id))
+                .map(group -> Lane.of(group.id(), group.end(), pieces))
+                .toList();
+        lanesLeft = lanes.size();
         changeAll(
                 "restore-begin",
                 List.of(ATTEMPT, "simulated"),
-                () -> lanes.values().forEach(lane -> load(lane, 0)));
+                () -> lanes.forEach(lane -> begin(lane, 0, new TreeSet<>())));
     }
 
-    private void cutIntoBatches(long batchBytes) {
-        backup.unpackTo((start, end, piece) -> {
-            for (int slot = start; slot < end; ) {
-                Lane lane = requireNonNull(lanes.floorEntry(slot)).getValue();
-                if (lane.batches.isEmpty() || lane.batches.getLast().size() >= batchBytes) {
-                    lane.batches.add(new ByteWriter());
-                }
-                lane.batches.getLast().raw(piece.toArray());
-                slot = lane.end;
+    private void begin(Lane lane, int sent, NavigableSet<Integer> knownParts) {
+        int batches = 0;
+        for (Queue<Piece> left = new ArrayDeque<>(lane.pieces); !left.isEmpty(); batches++) {
+            takeBatch(left);
+        }
+        load(lane, sent, knownParts, 8 * SECOND / Math.max(1, batches));
+    }
+
+    private byte[] takeBatch(Queue<Piece> pieces) {
+        ByteWriter batch = new ByteWriter();
+        while (!pieces.isEmpty() && batch.size() < batchBytes) {
+            batch.raw(pieces.remove().bytes);
+        }
+        return batch.toArray();
+    }
+
+    /**
+     * It dawdles, so that faults and snapshots come between its batches. Like the command, it has filled the next batch by
+     * the time that it learns of a split.
+     */
+    private void load(Lane lane, int sent, NavigableSet<Integer> knownParts, long longestPause) {
+        if (lane.pieces.isEmpty()) {
+            onLaneLoaded();
+            return;
+        }
+        byte[] batch = takeBatch(lane.pieces);
+        NavigableSet<Integer> reached = new TreeSet<>();
+        IntFunction<List<Object>> arguments = slot -> {
+            if (reached.add(slot) && reached.size() > FEW_PARTS) {
+                advancedAt = cluster.world().now();
+                repeatedBytes += batch.length;
             }
-        });
+            return List.of(ATTEMPT, sent + 1, batch, true);
+        };
+        Runnable goOn = () -> {
+            if (knownParts.size() <= 1) {
+                load(lane, sent + 1, reached, longestPause);
+                return;
+            }
+            lanesLeft += knownParts.size() - 1;
+            for (int start : knownParts) {
+                int end = requireNonNullElse(knownParts.higher(start), lane.end);
+                begin(Lane.of(start, end, lane.pieces), sent + 1, reached.subSet(start, true, end, false));
+            }
+        };
+        cluster.world()
+                .after(
+                        dice.nextLong(longestPause),
+                        () -> cluster.operator().changeGroups(lane.start, lane.end, "restore-load", arguments, goOn));
     }
 
-    /** It dawdles, so that faults and snapshots come between its batches. */
-    private void load(Lane lane, int sent) {
-        if (sent < lane.batches.size()) {
-            Set<Integer> reached = new HashSet<>();
-            IntFunction<List<Object>> arguments = slot -> {
-                if (reached.add(slot) && reached.size() > FEW_PARTS) {
-                    advancedAt = cluster.world().now();
-                    repeatedBytes += lane.batches.get(sent).size();
-                }
-                return List.of(ATTEMPT, sent + 1, lane.batches.get(sent).toArray(), true);
-            };
-            cluster.world()
-                    .after(
-                            dice.nextLong(8 * SECOND / lane.batches.size()),
-                            () -> cluster.operator()
-                                    .changeGroups(
-                                            lane.start,
-                                            lane.end,
-                                            "restore-load",
-                                            arguments,
-                                            () -> load(lane, sent + 1)));
-        } else if (++lanesLoaded == lanes.size()) {
+    private void onLaneLoaded() {
+        if (--lanesLeft == 0) {
             changeAll("restore-finish", List.of(ATTEMPT), () -> {
                 restored = true;
                 compareIfDue();
