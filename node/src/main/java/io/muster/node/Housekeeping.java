@@ -56,7 +56,7 @@ record Housekeeping(
 
     @Override
     public boolean keepsOutvotedCopy() {
-        return !store.outvotedCopies().isEmpty();
+        return !store.outvotedCopies().isEmpty() || groups.all().stream().anyMatch(group -> group.audit.needsCopy());
     }
 
     @Override

@@ -19,8 +19,10 @@ import io.muster.placement.plan.Suspicions;
 import io.muster.protocol.MalformedException;
 import io.muster.state.core.Slots;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class Housekeeper {
     private final LocalNode node;
     private final Map<Integer, RepeatedCall> announcing = new HashMap<>();
     private final RepeatedCall notingOutvoted;
+    private final Set<Integer> spokenFor = new HashSet<>();
     private final HousekeepingSettings settings;
     private final Member self;
     private final Gossip gossip;
@@ -91,7 +94,9 @@ public final class Housekeeper {
                 holdingsReporter.measure(replicas, now);
                 failureDetector.watch(gossip.neighbours(), now);
                 checkOwnEntry(replicas, now);
-                node.outvotedPeers().forEach(peer -> speakForOutvoted(peer, now));
+                List<Integer> outvoted = node.outvotedPeers();
+                spokenFor.retainAll(outvoted);
+                outvoted.forEach(peer -> speakForOutvoted(peer, now));
             }
         }
         gossip.tick(now);
@@ -181,16 +186,19 @@ public final class Housekeeper {
         }
     }
 
-    /** The peer may have died before it could say so itself, and its group forgets the difference once it is repaired. */
+    /**
+     * The peer may die before it can say so itself, and its group forgets the difference once it is repaired or restarted. One
+     * that keeps no copy corrects its entry, and is contradicted only once it has gone silent.
+     */
     private void speakForOutvoted(int peer, long now) {
         Member listed = gossip.map().member(peer);
         if (listed != null
                 && !listed.keepsOutvotedCopy()
                 && !gossip.map().hasRemoved(peer)
-                && now - node.lastHeardMillis(peer) >= settings.suspectMillis()
+                && (!spokenFor.contains(peer) || now - node.lastHeardMillis(peer) >= settings.suspectMillis())
                 && notingOutvoted.isFree()) {
             notingOutvoted.pause(settings.suspectMillis()); // One that is only cut off from here may deny it.
-            notingOutvoted.write(Directory.NOTE_OUTVOTED, List.of(peer, listed.changedAt()), _ -> {});
+            notingOutvoted.write(Directory.NOTE_OUTVOTED, List.of(peer, listed.changedAt()), _ -> spokenFor.add(peer));
         }
     }
 

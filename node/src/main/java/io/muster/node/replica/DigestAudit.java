@@ -168,7 +168,8 @@ public final class DigestAudit {
         return leaving;
     }
 
-    boolean needsCopy() {
+    /** Whether it is outvoted, and has yet to write its copy. */
+    public boolean needsCopy() {
         return needsCopy;
     }
 

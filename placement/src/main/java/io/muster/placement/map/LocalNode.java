@@ -27,7 +27,7 @@ public interface LocalNode {
     /** How much data this node may hold. */
     long limitBytes();
 
-    /** Whether its folder has a replica that an audit outvoted. */
+    /** Whether its folder has a replica that an audit outvoted, or is about to. */
     boolean keepsOutvotedCopy();
 
     /** The peers whose replicas its own have seen outvoted, in groups that have not agreed since. */

@@ -72,7 +72,7 @@ public final class MapEdit {
                 && known.machine().equals(details.machine());
     }
 
-    /** A peer has seen a replica of this silent member outvoted, while its entry was that of {@code changedAt}. */
+    /** A peer has seen a replica of this member outvoted, while its entry was that of {@code changedAt}. */
     public void noteOutvoted(int node, long changedAt) {
         Member known = base.member(node);
         if (known != null && known.state() != Member.State.REMOVED && known.changedAt() == changedAt) {

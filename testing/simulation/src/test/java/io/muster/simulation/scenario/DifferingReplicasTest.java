@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a group does when a bug makes its replicas differ. The stories plant that bug, so no promise is checked. */
 class DifferingReplicasTest extends Story {
@@ -99,6 +102,30 @@ class DifferingReplicasTest extends Story {
 
         c.start();
         within(MINUTE, () -> cluster.newestMap().members().stream().noneMatch(Member::keepsOutvotedCopy));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 500})
+    void soIsOneWhosePartnersStopASecondAfterItWasOutvoted(long diesAfterMillis) {
+        add(1);
+        addPrivately(c, 100);
+        assertThat(world.runUntil(() -> replicaOn(a).differs() && replicaOn(b).differs(), 3 * MINUTE))
+                .isTrue();
+        c.drive().stall(MINUTE);
+        world.runFor(diesAfterMillis * MILLISECOND);
+        assertThat(copiesOn(c)).isEmpty();
+        c.crash();
+        world.runFor(SECOND - diesAfterMillis * MILLISECOND);
+        List.of(a, b).forEach(this::restart);
+        world.runFor(SECOND);
+        List.of(a, b).forEach(cluster.operator()::trustDisk);
+
+        assertReturns(send(GET), 1);
+        world.runFor(10 * SECOND);
+        assertThat(cluster.newestMap().members())
+                .filteredOn(Member::keepsOutvotedCopy)
+                .extracting(Member::id)
+                .containsExactly(c.id());
     }
 
     @Test
