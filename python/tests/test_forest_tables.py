@@ -6,7 +6,6 @@ import pandas
 import pytest
 from sklearn import ensemble, metrics
 
-from muster._forest.edges import edges_of
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor
 
 each_growth = pytest.mark.parametrize("growth", ["trees", "levels"])
@@ -32,27 +31,9 @@ def test_a_rule_beside_a_common_value_is_learnt_within_a_twentieth_of_lightgbms_
     X[::50, 0] = numpy.nan
     (X, new), (y, truth) = numpy.split(X, 2), numpy.split(rule(X[:, 0]), 2)
     ours = RandomForestClassifier(10, growth=growth, random_state=0).fit(X, y)
-    params = {"objective": "binary", "max_bin": 32, "num_threads": 1, "verbosity": -1}
+    params = {"objective": "binary", "max_bin": 255, "num_threads": 1, "verbosity": -1}
     theirs = lightgbm.train(params, lightgbm.Dataset(X, y), 30)
     assert metrics.f1_score(truth, ours.predict(new)) > metrics.f1_score(truth, theirs.predict(new) > 0.5) - 0.05
-
-
-@pytest.mark.parametrize("bins", [2, 3, 8, 32, 255])
-def test_every_bin_is_used_whatever_the_spikes(bins):
-    random = numpy.random.default_rng(bins)
-    for _ in range(100):
-        distinct = numpy.unique(random.normal(random.normal(), size=random.integers(1, 3 * bins)).astype("f4"))
-        values = distinct.repeat(random.zipf(1.5, len(distinct)).clip(max=5000))
-        edges = edges_of(values, values[0], values[-1], bins)
-        assert len(numpy.unique(edges.searchsorted(values))) == len(edges) + 1 == min(bins, len(distinct))
-
-
-@pytest.mark.parametrize("bins", [24, 32, 100])
-@pytest.mark.parametrize("zeros", [0, 50_000])
-def test_the_bins_of_evenly_spread_values_are_no_fuller_than_they_must_be(bins, zeros):
-    values = numpy.linspace(-0.3, 0.7, 10_000)
-    edges = edges_of(numpy.pad(values, (0, zeros)), -0.3, 0.7, bins)
-    assert numpy.bincount(edges.searchsorted(values)).max() < 1.25 * len(values) / bins
 
 
 def test_flags_that_are_too_rare_for_the_sample_are_learnt():

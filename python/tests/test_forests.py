@@ -88,7 +88,7 @@ def test_scikit_learns_own_checks(kind, growth):
 @each_kind
 def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(night, kind, growth, monkeypatch):
     monkeypatch.setattr(levels, "_FEWEST_SHARD_ROWS", 500)
-    monkeypatch.setattr(grove, "PASS_BYTES", 1 << 20)
+    monkeypatch.setattr(grove, "PASS_BYTES", 8 << 20)
     (X, y), test = table(kind), table(kind, seed=1)
     weights = numpy.random.default_rng(0).random(len(y))
     settings = {"n_estimators": 40, "max_depth": 7, "min_samples_leaf": 3, "oob_score": True, "random_state": 0}
@@ -126,11 +126,11 @@ def test_workers_grow_whole_trees_on_shared_rows_with_a_gap(night):
 
 
 @each_kind
-@pytest.mark.parametrize("limit", [40_000, 3000], ids=["fewer trees", "part of a node"])
+@pytest.mark.parametrize("limit", [320_000, 24_000], ids=["fewer trees", "part of a node"])
 def test_a_wide_tables_passes_keep_their_limit_and_give_the_same_model(night, kind, limit, monkeypatch):
     X, y = table(kind, 600)
     X = numpy.hstack([X[::-1], X])
-    forest = kind(14 if limit > 3000 else 2, max_depth=2, max_features=None, growth="levels", random_state=0)
+    forest = kind(14 if limit > 24_000 else 2, max_depth=2, max_features=None, growth="levels", random_state=0)
     expected, sizes, pass_here = nodes_of(forest.fit(X, y)), [], levels._pass_here
 
     def measured(trees):
@@ -149,7 +149,7 @@ def test_the_size_of_passes_does_not_change_a_model_whose_nodes_try_further_feat
     X[:, 6:] = 0
     forest = RandomForestRegressor(2, max_features=2, min_samples_leaf=20, growth="levels", random_state=0)
     expected = nodes_of(forest.fit(X, X.sum(axis=1)))
-    for pass_bytes in (1 << 15, 1 << 17):
+    for pass_bytes in (1 << 18, 1 << 20):
         monkeypatch.setattr("muster._forest.grove.PASS_BYTES", pass_bytes)
         assert nodes_of(forest.fit(X, X.sum(axis=1))) == expected
 
@@ -184,7 +184,7 @@ def test_a_failed_fit_leaves_the_earlier_model_whole(monkeypatch):
     model = RandomForestClassifier(30, oob_score=True, random_state=0).fit(X, numpy.repeat(["oak", "elm"], 100))
     later = X.rename(columns={"height": "girth"}), numpy.repeat(["elm", "ash"], 100)
     with monkeypatch.context() as failing:
-        failing.setattr(_training.Training, "grow", lambda _: 1 / 0)
+        failing.setattr(_training.Training, "grow", lambda *_: 1 / 0)
         with pytest.raises(ZeroDivisionError):
             model.fit(*later)
     assert model.predict(X[::150]).tolist() == ["oak", "elm"]

@@ -11,8 +11,8 @@ import pyarrow.parquet
 import pytest
 
 from muster._forest import files
-from muster._forest.binning import joined
 from muster._forest.crew import Crew
+from muster._forest.rows import joined
 from muster.sklearn import RandomForestClassifier
 
 TABLE = pandas.DataFrame({"x": range(6), "label": [0, 0, 1, 1, 2, 2]})

@@ -3,95 +3,25 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy
 
-from .edges import edges_of
+from .edges import MOST_BINS, Edges
 from .recipe import Recipe
-from .rows import MOST_COPIES, MOST_DRAWS, Array, Lots, Rows, scramble
+from .rows import MOST_COPIES, MOST_DRAWS, Array, Lots, Rows, power_of_two_above
+from .summary import Summary
 
-SAMPLE_ROWS = 100_000
-#: The columns of a split. A leaf's feature is negative. A right child follows its sibling.
+#: The columns of a split. Its feature is a column of bins, and a leaf's is negative. A right child follows its sibling.
 FEATURE, LAST_LEFT_BIN, GAPS_GO_LEFT, LEFT_CHILD = range(4)
 GAP = 255
-_CELLS_IN_CACHE = 1 << 18
+_ROWS_AT_ONCE = 1 << 12
 #: scikit-learn takes a node for pure if its targets deviate by less.
 _FINEST_DEVIATION = 2.0**-26
 #: The share of a mean square that the floats' own rounding can leave in a variance.
 _FLOAT_NOISE = 2e-15
 #: Above this, floats cannot hold both a target's square and that of the finest deviation.
 LARGEST_TARGET = 1e140
-
-
-class Summary(NamedTuple):
-    row_count: int
-    copy_count: int
-    total_weight: float
-    #: How many rows have any weight, and the least that one of them has.
-    weighted_count: int
-    lightest_weight: float
-    has_gaps: bool
-    lowest_target: float
-    highest_target: float
-    lowest_features: Array
-    highest_features: Array
-    #: Of the rows that have any weight.
-    sample: Rows
-
-    @staticmethod
-    def of(rows: Rows, sample_rows: int = SAMPLE_ROWS) -> Summary:
-        count = len(rows.targets)
-        chosen = weighted = numpy.arange(count) if rows.weights is None else numpy.flatnonzero(rows.weights)
-        if len(weighted) > sample_rows:
-            places = scramble(numpy.arange(sample_rows, dtype=numpy.uint64)) % numpy.uint64(len(weighted))
-            chosen = weighted[numpy.sort(places)]
-        return Summary(
-            count,
-            int(rows.copies().sum()),
-            float(count if rows.weights is None else rows.weights.sum()),
-            len(weighted),
-            1.0 if rows.weights is None else float(rows.weights[weighted].min(initial=numpy.inf)),
-            bool(numpy.isnan(rows.features.min())),
-            rows.targets.min(),
-            rows.targets.max(),
-            numpy.fmin.reduce(rows.features),
-            numpy.fmax.reduce(rows.features),
-            part_of(rows, chosen),
-        )
-
-    @staticmethod
-    def shares_of_sample(parts: Sequence[Summary]) -> list[int]:
-        """How many rows each part must give, so that all rows are equally likely to be in the sample."""
-        ends = numpy.cumsum([0, *(part.weighted_count for part in parts)])
-        shares: list[int] = numpy.diff(ends * SAMPLE_ROWS // max(ends[-1], SAMPLE_ROWS)).tolist()
-        return shares
-
-    @staticmethod
-    def together(parts: Sequence[Summary]) -> Summary:
-        """Each part's sample must have at least its share of rows."""
-        samples = [_thinned(part.sample, share) for part, share in zip(parts, Summary.shares_of_sample(parts))]
-        return Summary(
-            sum(part.row_count for part in parts),
-            sum(part.copy_count for part in parts),
-            sum(part.total_weight for part in parts),
-            sum(part.weighted_count for part in parts),
-            min(part.lightest_weight for part in parts),
-            any(part.has_gaps for part in parts),
-            min(part.lowest_target for part in parts),
-            max(part.highest_target for part in parts),
-            numpy.fmin.reduce([part.lowest_features for part in parts]),
-            numpy.fmax.reduce([part.highest_features for part in parts]),
-            joined(samples),
-        )
-
-    def usual_weight(self) -> float:
-        """At most 1, so that a whole weight means the same as repeating its row."""
-        return min(1.0, _power_of_two_above(self.total_weight / self.weighted_count) / 2)
-
-    def renumbered(self, class_numbers: Array) -> Summary:
-        return self._replace(sample=self.sample._replace(targets=class_numbers[self.sample.targets]))
 
 
 class Binned(NamedTuple):
@@ -107,38 +37,43 @@ class Binning:
 
     The first and second powers each take as many channels, as digits, as keep small targets apart beside the largest.
     A last one counts the draws, if the recipe limits those. The last bin is for missing values, if there are any.
+
+    Each feature has a column of bins. Its finer edges are dealt among further columns, so that a bin stays one byte.
     """
 
-    def __init__(self, recipe: Recipe, summary: Summary) -> None:
+    def __init__(self, recipe: Recipe, summary: Summary, edges: Edges, has_weights: bool) -> None:
         self.classes = recipe.classes
         self.least_weight = recipe.least_weight
         self.has_gaps = summary.has_gaps
-        columns = zip(summary.sample.features.T, summary.lowest_features, summary.highest_features)
-        edges = [edges_of(sample, lowest, highest, recipe.max_bins) for sample, lowest, highest in columns]
-        #: A bin holds the values up to its edge.
-        self.edges = numpy.full((len(edges), max(map(len, edges)) + 1), numpy.inf)
-        for padded, own in zip(self.edges, edges):
+        columns = list(enumerate(edges.usual))
+        for feature, finer in edges.finer.items():
+            count = math.ceil(len(finer) / (MOST_BINS - 1))
+            columns += [(feature, finer[first::count]) for first in range(count)]
+        #: The feature of each column.
+        self.features = numpy.array([feature for feature, _ in columns])
+        #: By column. A bin holds the values up to its edge.
+        self.edges = numpy.full((len(columns), max(len(own) for _, own in columns) + 1), numpy.inf)
+        for padded, (_, own) in zip(self.edges, columns):
             padded[: len(own)] = own
+        #: How many columns a node tries: the same share of them as the recipe's is of the features.
+        self.tries = -(-recipe.max_features * len(columns) // summary.feature_count)
         self.counts_draws = recipe.min_samples_leaf > 1 or recipe.min_samples_split > 2
-        has_weights = summary.sample.weights is not None
         most_weight, most_copies = summary.total_weight * MOST_DRAWS, MOST_COPIES if has_weights else 1
         only_counts = self.classes and not has_weights and most_weight < 2**31
         self.dtype = numpy.dtype(numpy.int32 if only_counts else numpy.int64)
         #: The amount that stands for a weight of 1.
-        self.scale = 1.0 if only_counts else 2.0**62 / _power_of_two_above(most_weight)
+        self.scale = 1.0 if only_counts else 2.0**62 / power_of_two_above(most_weight)
         #: Targets are measured from here. None is further from it than from zero, so none loses precision.
         self.origin = float(min(max(0, summary.lowest_target), summary.highest_target))
-        self.spread = _power_of_two_above(
-            max(summary.highest_target - self.origin, self.origin - summary.lowest_target)
-        )
+        self.spread = power_of_two_above(max(summary.highest_target - self.origin, self.origin - summary.lowest_target))
         #: Of the digits. It leaves room for the sum of all draws, so nothing is ever carried.
-        self.base = 2.0**62 / _power_of_two_above(summary.row_count * most_copies * MOST_DRAWS)
+        self.base = 2.0**62 / power_of_two_above(summary.row_count * most_copies * MOST_DRAWS)
         lightest = max(1.0, summary.lightest_weight / most_copies * self.scale)
         self._finest = _FINEST_DEVIATION / max(1.0, self.spread)
         self.sum_digits = self._digits_to_keep(lightest * self._finest)
         self._square_digits = self._digits_to_keep(lightest * self._finest**2)
         channels = self.classes or 1 + self.sum_digits + self._square_digits
-        self.shape = recipe.max_features, self.edges.shape[1] + self.has_gaps, channels + self.counts_draws
+        self.shape = self.tries, self.edges.shape[1] + self.has_gaps, channels + self.counts_draws
 
     def apply(self, rows: Rows, lots: Lots) -> Binned:
         weights = numpy.maximum(1, (lots.weight_of_a_copy(rows.weights) * self.scale).round())
@@ -153,7 +88,7 @@ class Binning:
         if self.counts_draws:
             channels = numpy.pad(channels, [(0, 0), (0, 1)], constant_values=self.shape[2] - 1)
             amounts = numpy.pad(amounts, [(0, 0), (0, 1)], constant_values=1)
-        bins = _find_bins(rows.features, self.edges)
+        bins = _find_bins(rows.features, self.features, self.edges)
         return Binned(bins, lots, channels.astype(numpy.int32, order="C"), amounts.astype(self.dtype, order="C"))
 
     def describe(self, sums: Array) -> tuple[Array, Array, Array]:
@@ -190,37 +125,14 @@ class Binning:
         return amounts
 
 
-def part_of(rows: Rows, which: Array | slice) -> Rows:
-    return Rows(rows.features[which], rows.targets[which], None if rows.weights is None else rows.weights[which])
-
-
-def joined(parts: Sequence[Rows]) -> Rows:
-    features, targets, weights = zip(*parts)
-    all_weights = None if weights[0] is None else numpy.concatenate(weights)
-    return Rows(numpy.concatenate(features), numpy.concatenate(targets), all_weights)
-
-
-def _find_bins(features: Array, edges: Array) -> Array:
+def _find_bins(cells: Array, features: Array, edges: Array) -> Array:
     # The same float32 values lie above an edge as above that edge rounded down, and they compare faster.
     narrow = edges.astype(numpy.float32)
     narrow[narrow > edges] = numpy.nextafter(narrow[narrow > edges], numpy.float32(-numpy.inf))
-    bins = numpy.empty(features.shape, numpy.uint8)
-    step = max(256, _CELLS_IN_CACHE // features.shape[1])
-    for start in range(0, len(features), step):
-        columns = features[start : start + step].T.copy()
-        below = numpy.zeros(columns.shape, numpy.uint8)
-        for edge in narrow.T[:-1]:
-            below += (columns > edge[:, None]).view(numpy.uint8)
-        below[numpy.isnan(columns)] = GAP
-        bins[start : start + step] = below.T
+    bins = numpy.empty((len(cells), len(features)), numpy.uint8)
+    for start in range(0, len(cells), _ROWS_AT_ONCE):
+        columns = cells[start : start + _ROWS_AT_ONCE].T[features]
+        found = numpy.array([own.searchsorted(column).astype(numpy.uint8) for own, column in zip(narrow, columns)])
+        found[numpy.isnan(columns)] = GAP
+        bins[start : start + _ROWS_AT_ONCE] = found.T
     return bins
-
-
-def _thinned(rows: Rows, count: int) -> Rows:
-    """At random, since every so-manieth row could follow a period of the table's."""
-    order = scramble(numpy.arange(1, len(rows.targets) + 1, dtype=numpy.uint64)).argsort()
-    return part_of(rows, numpy.sort(order[:count]))
-
-
-def _power_of_two_above(number: float) -> float:
-    return math.ldexp(1, math.frexp(number)[1])

@@ -10,6 +10,7 @@ import numpy
 import pyarrow
 import pyarrow.compute
 
+from .indexes import are_row_numbers, may_be_index
 from .labels import Labels
 from .rows import Array, Rows
 from .tables import UNDECLARED
@@ -25,6 +26,8 @@ class Columns(NamedTuple):
     features: tuple[str, ...] | None = None
     #: Those that the names of the shards' folders give.
     partitions: tuple[str, ...] = ()
+    #: Those that have been found to be saved row numbers.
+    skipped: tuple[str, ...] = ()
 
     @property
     def special(self) -> tuple[str, ...]:
@@ -34,11 +37,11 @@ class Columns(NamedTuple):
 def rows_of(table: Any, columns: Columns) -> tuple[tuple[str, ...], Labels | None, Rows]:
     names, special = table.column_names, columns.special
     counts = Counter(names)
-    features = columns.features or tuple(name for name in names if name not in special)
+    features = tuple(name for name in names if name not in special) if columns.features is None else columns.features
     for name in (*special, *features):
         if counts[name] != 1:
             raise ValueError(f"it must have one column {name!r}, but its columns are {names}")
-    if surplus := set(names) - {*special, *features}:
+    if surplus := set(names) - {*special, *features, *columns.skipped}:
         raise ValueError(f"it has the columns {sorted(surplus)}, which the first shard lacks")
     if not table.num_rows or not features:
         raise ValueError(f"it has no {'rows' if features else 'features'}")
@@ -50,6 +53,11 @@ def rows_of(table: Any, columns: Columns) -> tuple[tuple[str, ...], Labels | Non
         return features, None, Rows(cells, _numbers(table, columns.label, numpy.float64), weights)
     labels, targets = _labels(table, columns.label)
     return features, labels, Rows(cells, targets, weights)
+
+
+def row_numbers_among(table: Any, features: tuple[str, ...]) -> set[str]:
+    """Judged before they become float32, in which large numbers merge."""
+    return {name for name in features if may_be_index(name) and are_row_numbers(_numbers(table, name, float, True))}
 
 
 def _labels(table: Any, name: str) -> tuple[Labels, Array]:

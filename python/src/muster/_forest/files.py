@@ -15,23 +15,31 @@ from typing import Any, NamedTuple
 import fsspec
 import pyarrow
 
-from .binning import SAMPLE_ROWS, Binned, Binning, Summary
-from .columns import Columns, rows_of
+from .binning import Binned, Binning
+from .columns import Columns, row_numbers_among, rows_of
 from .crew import Crew
+from .indexes import warn_of_row_numbers
 from .labels import Labels, classes_of
 from .rows import Array, Lots, Rows
+from .summary import Summary
+from .survey import EXTREMES, SAMPLE_ROWS, Survey
 from .tables import partitions_among, read_table
 
+#: Of each feature, at each end, however small a file's share of the rows.
+_FEWEST_EXTREMES = 32
 
-class _Survey(NamedTuple):
+
+class _Contents(NamedTuple):
     features: tuple[str, ...]
+    #: The features that look like saved row numbers in this file.
+    row_numbers: set[str]
     digest: bytes
     labels: Labels | None
     summary: Summary
 
 
 class File(NamedTuple):
-    """A shard that has been surveyed."""
+    """A shard that has been read and checked."""
 
     url: str
     number: int
@@ -41,8 +49,9 @@ class File(NamedTuple):
     class_numbers: Array | None
 
     def rows(self) -> Rows:
-        _, _, rows = _read(self.url, self.columns)
-        _require_unchanged(self.url, _digest(rows), self.digest)
+        _, _, _, rows = _read(self.url, self.columns)
+        if _digest(rows) != self.digest:
+            raise ValueError(f"{self.url} has changed during the training")
         return rows if self.class_numbers is None else rows._replace(targets=self.class_numbers[rows.targets])
 
     def binned(self, binning: Binning) -> Binned:
@@ -57,31 +66,38 @@ class Files:
         located = list(map(_anchored, urls))
         partitions, unusable = partitions_among(located, columns.special)
         columns = columns._replace(partitions=partitions)
-        # Twice an equal share, so that only a file of over twice the mean size has to be sampled again.
-        wanted = [(url, min(SAMPLE_ROWS, 2 * SAMPLE_ROWS // len(urls) + 1)) for url in located]
-        occasion = os.urandom(8)  # The files may have changed since an earlier driver's survey.
-        surveys = list(crew.map(_survey, (columns, occasion), wanted[:1]))
-        self.features = surveys[0].features
+        occasion = os.urandom(8)  # The files may have changed since an earlier call read them.
+        contents = list(crew.map(_contents_of, (columns, occasion), located[:1]))
+        self.features = contents[0].features
         if left_out := [name for name in unusable if name not in self.features]:
             warnings.warn(
                 f"the partitions {left_out} are left out, as not every shard has a number there", stacklevel=2
             )
         columns = columns._replace(features=self.features)
-        surveys += crew.map(_survey, (columns, occasion), wanted[1:])
-        shares = Summary.shares_of_sample([survey.summary for survey in surveys])
-        large = [k for k, share in enumerate(shares) if share > len(surveys[k].summary.sample.targets)]
-        for k, survey in zip(large, crew.map(_survey, (columns, occasion), [(located[k], shares[k]) for k in large])):
-            _require_unchanged(located[k], survey.digest, surveys[k].digest)
-            surveys[k] = survey
+        contents += crew.map(_contents_of, (columns, occasion), located[1:])
+        if skipped := sorted(set.intersection(*(own.row_numbers for own in contents))):
+            warn_of_row_numbers(skipped)
+            self.features = tuple(name for name in self.features if name not in skipped)
+            columns = columns._replace(features=self.features, skipped=tuple(skipped))
+            contents = list(crew.map(_contents_of, (columns, occasion), located))
         self.classes: Array | None = None
         numbers: list[Any] = [None] * len(urls)
-        summaries = [survey.summary for survey in surveys]
+        summaries = [own.summary for own in contents]
         if columns.has_classes:
-            labels = [survey.labels for survey in surveys if survey.labels is not None]
+            labels = [own.labels for own in contents if own.labels is not None]
             self.classes, numbers = classes_of(labels, located, columns.label)
             summaries = list(map(Summary.renumbered, summaries, numbers))
         self.summary = Summary.together(summaries)
-        self.shards = [File(url, k, surveys[k].digest, columns, numbers[k]) for k, url in enumerate(located)]
+        self.shards = [File(url, k, contents[k].digest, columns, numbers[k]) for k, url in enumerate(located)]
+
+
+def survey_of(table: Summary, file: File) -> Survey:
+    """The file's contents salt its tickets, so that the files' order cannot matter and equal rows are drawn apart."""
+    rows = file.rows()
+    tickets = Lots.of(rows, 0, int.from_bytes(file.digest[:8], "little")).tickets
+    # Twice its share, since all that a file sends passes through the driver.
+    extremes = min(EXTREMES, _FEWEST_EXTREMES + 2 * EXTREMES * len(tickets) // table.row_count)
+    return Survey.of(rows, tickets, table, EXTREMES if table.row_count <= SAMPLE_ROWS else extremes)
 
 
 def _anchored(url: str) -> str:
@@ -92,25 +108,21 @@ def _anchored(url: str) -> str:
     return "::".join([*chain, last])
 
 
-def _survey(terms: tuple[Columns, bytes], wanted: tuple[str, int]) -> _Survey:
-    (columns, _), (url, sample_rows) = terms, wanted
-    features, labels, rows = _read(url, columns)
-    return _Survey(features, _digest(rows), labels, Summary.of(rows, sample_rows))
+def _contents_of(terms: tuple[Columns, bytes], url: str) -> _Contents:
+    features, row_numbers, labels, rows = _read(url, terms[0])
+    return _Contents(features, row_numbers, _digest(rows), labels, Summary.of(rows))
 
 
 def _digest(rows: Rows) -> bytes:
     return b"".join(hashlib.sha256(array.data).digest()[:8] for array in rows if array is not None)
 
 
-def _require_unchanged(url: str, digest: bytes, surveyed: bytes) -> None:
-    if digest != surveyed:
-        raise ValueError(f"{url} has changed during the training")
-
-
-def _read(url: str, columns: Columns) -> tuple[tuple[str, ...], Labels | None, Rows]:
+def _read(url: str, columns: Columns) -> tuple[tuple[str, ...], set[str], Labels | None, Rows]:
     try:
         text = columns.label if columns.has_classes else None
-        return rows_of(read_table(url, columns.special, text, columns.partitions), columns)
+        table = read_table(url, columns.special, text, columns.partitions)
+        features, labels, rows = rows_of(table, columns)
+        return features, row_numbers_among(table, features), labels, rows
     except (ValueError, EOFError, lzma.LZMAError, zlib.error, zipfile.BadZipFile, pyarrow.ArrowException) as error:
         raise ValueError(f"{url}: {error}") from None
     except OSError as error:

@@ -88,6 +88,14 @@ def _merit(left: Array, whole: Array, layout: tuple[int, int, float], least_draw
 
 
 @_compiled
+def _is_filled(histograms: Array, node: int, k: int, own: int, classes: int) -> bool:
+    weight = 0
+    for channel in range(max(classes, 1)):
+        weight += histograms[node, k, own, channel]
+    return weight > 0
+
+
+@_compiled
 def best_splits(
     histograms: Array, tried: Array, earlier: Array, layout: tuple[int, int, float], has_gaps: bool, least_draws: int
 ) -> Array:
@@ -115,11 +123,17 @@ def best_splits(
             for gaps_go_left in range(sides):
                 for channel in range(channels):
                     left[channel] = histograms[node, k, bins - 1, channel] * gaps_go_left
+                is_after_best = False
                 for own in range(bins - has_gaps):
+                    if not _is_filled(histograms, node, k, own, classes):
+                        continue
+                    if is_after_best:  # Midway across the empty bins, as an exact tree cuts midway between values.
+                        found[node, LAST_LEFT_BIN] = (found[node, LAST_LEFT_BIN] + own - 1) // 2
                     for channel in range(channels):
                         left[channel] += histograms[node, k, own, channel]
                     merit = _merit(left, whole, layout, least_draws)
-                    if merit > best:
+                    is_after_best = merit > best
+                    if is_after_best:
                         best, balance = merit, 0
                         for channel in range(channels):
                             found[node, LEFT_CHILD + channel] = left[channel]
@@ -128,4 +142,6 @@ def best_splits(
                         found[node, FEATURE], found[node, LAST_LEFT_BIN] = tried[node, k], own
                         # Where training saw no gap, one goes with most of the weight.
                         found[node, GAPS_GO_LEFT] = gaps_go_left if sides == 2 else balance > 0
+                if is_after_best:  # Only gaps go right.
+                    found[node, LAST_LEFT_BIN] = bins - has_gaps - 1
     return found

@@ -16,11 +16,11 @@ from .._run.pickling import Shared
 from .._run.run import Run
 from .._run.threads import map_on_threads
 from . import grove
-from .binning import Binned, Binning, part_of
+from .binning import Binned, Binning
 from .crew import Crew
 from .grove import Grove, Plan, work_on_pass
 from .recipe import Recipe
-from .rows import Lots, Rows
+from .rows import Lots, Rows, part_of
 from .sapling import Sapling
 
 _TREES_TOGETHER = 32
@@ -36,14 +36,13 @@ class Levels:
         self._recipe = recipe
         self._binning = binning
 
-    def grow_on_rows(self, rows: Rows, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+    def grow_on_rows(self, rows: Rows, lots: Lots, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
         total, run = len(rows.targets), self._crew.run
         # Each shard sends whole histograms, so more of them than there are workers would only add bytes.
         count = max(min(self._crew.size, total // _FEWEST_SHARD_ROWS), -(-total // _MOST_SHARD_ROWS))
         if run is not None:
             for _ in range(min(count, run.workers)):
                 run.executor.submit(grove.load_kernels, self._recipe, self._binning, part_of(rows, slice(2)))
-        lots = Lots.of(rows, self._binning.least_weight)
         shares: list[Shared] = []
 
         def prepare(number: int) -> Callable[[], Binned]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy
@@ -26,9 +27,11 @@ class Rows(NamedTuple):
     targets: Array
     weights: Array | None
 
+    def weights_or_ones(self) -> Array:
+        return numpy.ones(len(self.targets)) if self.weights is None else self.weights
+
     def copies(self) -> Array:
-        weights = numpy.ones(len(self.targets)) if self.weights is None else self.weights
-        copies: Array = numpy.minimum(numpy.ceil(weights), MOST_COPIES).astype(numpy.uint8)
+        copies: Array = numpy.minimum(numpy.ceil(self.weights_or_ones()), MOST_COPIES).astype(numpy.uint8)
         return copies
 
 
@@ -42,10 +45,7 @@ class Lots(NamedTuple):
 
     @staticmethod
     def of(rows: Rows, least_weight: float, salt: int = 0) -> Lots:
-        copies = rows.copies()
-        factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
-        hashes = numpy.einsum("ij,j->i", rows.features.view(numpy.uint32), factors)
-        hashes = scramble(scramble(hashes + numpy.uint64(salt)) + rows.targets.astype(float).view(numpy.uint64))
+        copies, hashes = rows.copies(), Lots.hashes_of(rows, salt)
         # The copies of equal rows are numbered on from each other, so that each is drawn by itself.
         order = hashes.argsort(kind="stable")
         before = copies[order].cumsum(dtype=numpy.uint64) - copies[order]
@@ -54,6 +54,12 @@ class Lots(NamedTuple):
         if rows.weights is None or not least_weight:
             return Lots(hashes, copies, None)
         return Lots(hashes, copies, numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1))
+
+    @staticmethod
+    def hashes_of(rows: Rows, salt: int = 0) -> Array:
+        factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
+        hashes = numpy.einsum("ij,j->i", rows.features.view(numpy.uint32), factors)
+        return scramble(scramble(hashes + numpy.uint64(salt)) + rows.targets.astype(float).view(numpy.uint64))
 
     def part(self, which: slice) -> Lots:
         return Lots(self.tickets[which], self.copies[which], None if self.chances is None else self.chances[which])
@@ -71,6 +77,20 @@ class Lots(NamedTuple):
     def weight_of_a_copy(self, weights: Array | None) -> Array:
         shares = numpy.ones(len(self.copies)) if weights is None else weights / numpy.maximum(self.copies, 1)
         return shares if self.chances is None else shares / self.chances
+
+
+def part_of(rows: Rows, which: Array | slice) -> Rows:
+    return Rows(rows.features[which], rows.targets[which], None if rows.weights is None else rows.weights[which])
+
+
+def joined(parts: Sequence[Rows]) -> Rows:
+    features, targets, weights = zip(*parts)
+    all_weights = None if weights[0] is None else numpy.concatenate(weights)
+    return Rows(numpy.concatenate(features), numpy.concatenate(targets), all_weights)
+
+
+def power_of_two_above(number: float) -> float:
+    return math.ldexp(1, math.frexp(number)[1])
 
 
 def scramble(numbers: Array) -> Array:

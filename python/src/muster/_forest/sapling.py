@@ -66,7 +66,7 @@ class Sapling:
     def apply(self, decisions: Array) -> None:
         self._tried = None
         self._features_done += self._features_per_pass
-        if self._features_done < self._recipe.max_features:
+        if self._features_done < self._binning.tries:
             self._best_so_far = decisions.copy()
         else:
             self._features_done, self._best_so_far = 0, self._best_so_far[:0]
@@ -86,7 +86,7 @@ class Sapling:
         born = numpy.column_stack([children, depths.repeat(2) + 1, numpy.zeros_like(children)])
         self.depth = int(born[:, 1].max(initial=self.depth))
         # As in scikit-learn, a node whose features were all constant tries further ones.
-        again = current[~is_split] + [0, 0, self._recipe.max_features]
+        again = current[~is_split] + [0, 0, self._binning.tries]
         # Nodes' numbers choose their features, so the line's order must not depend on how many nodes a pass holds.
         origins = numpy.concatenate([numpy.flatnonzero(is_split).repeat(2), numpy.flatnonzero(~is_split)])
         following = numpy.vstack([born, again])[origins.argsort(kind="stable")]
@@ -107,7 +107,7 @@ class Sapling:
             features = len(self._binning.edges)
             starts = scramble((nodes + (self.seed << 32)).astype(numpy.uint64))
             orders = scramble(starts[:, None] + numpy.arange(features, dtype=numpy.uint64)).argsort(axis=1)
-            in_pass = numpy.arange(self._features_done, self._recipe.max_features)[: self._features_per_pass]
+            in_pass = numpy.arange(self._features_done, self._binning.tries)[: self._features_per_pass]
             ranks = (tried[:, None] + in_pass) % features
             self._tried = numpy.take_along_axis(orders, ranks, axis=1).astype(numpy.uint32)
         return self._tried

@@ -6,9 +6,10 @@ import bz2
 import io
 import lzma
 import re
+import tempfile
 import zipfile
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any, Callable
 from urllib.parse import unquote, urlsplit
 
@@ -17,13 +18,13 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.csv
 import pyarrow.parquet
+from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
 
+from .indexes import is_index
 from .labels import number_in
 
 #: The metadata of a column of text that may stand for numbers.
 UNDECLARED = {b"muster": b"undeclared"}
-#: pandas writes its index under such a name, or none. It would give away the labels of sorted rows.
-_INDEX = re.compile(r"(__index_level_[0-9]+__)?")
 _DECOMPRESSORS: dict[str | None, Callable[[], Any]] = {
     "bz2": bz2.BZ2Decompressor,
     "xz": lzma.LZMADecompressor,
@@ -63,7 +64,7 @@ def read_table(url: str, special: Sequence[str], text: str | None, partitions: S
             table = _read_csv(file, special[0], text)
     index = (table.schema.pandas_metadata or {}).get("index_columns", [])
     names = enumerate(table.column_names)
-    table = table.select([k for k, name in names if name in special or not (name in index or _INDEX.fullmatch(name))])
+    table = table.select([k for k, name in names if name in special or not (name in index or is_index(name))])
     for name, value in _partitions_of(url).items():
         if name in partitions and name not in table.column_names:
             number = None if name == text else number_in(value)
@@ -91,10 +92,34 @@ def _partitions_of(url: str) -> dict[str, str]:
 
 
 @contextmanager
+def _opened_afresh(url: str) -> Iterator[Any]:
+    """Past whatever is remembered of the file: a cache of blocks is left out, and any other starts empty."""
+    *chain, last = url.split("::")
+    options: dict[str, dict[str, Any]] = {}
+    with ExitStack() as stack:
+        for link in [*chain, last]:
+            protocol = link.partition("://")[0] if link in chain else fsspec.core.split_protocol(link)[0] or "file"
+            kind = fsspec.get_filesystem_class(protocol)
+            if issubclass(kind, CachingFileSystem):
+                # One that copies whole files may be there for a server that does not allow reads of parts.
+                if not issubclass(kind, WholeFileCacheFileSystem) and link.removesuffix("://") == protocol:
+                    chain.remove(link)
+                    continue
+                empty = stack.enter_context(tempfile.TemporaryDirectory(prefix="muster-"))
+                options[protocol] = {"skip_instance_cache": True, "cache_storage": empty}
+            elif link in chain:
+                options[protocol] = {"skip_instance_cache": True}
+        # The last file system is kept for its connections and credentials, but its listings have old lengths.
+        source, _ = fsspec.url_to_fs(last)
+        source.invalidate_cache()
+        source.dircache.clear()
+        system, path = fsspec.url_to_fs("::".join([*chain, last]), **options)
+        yield stack.enter_context(system.open(path, "rb"))
+
+
+@contextmanager
 def _opened(url: str, compression: str | None) -> Iterator[Any]:
-    system, path = fsspec.url_to_fs(url)
-    system.invalidate_cache()  # It may remember the length that the file had at an earlier fit.
-    with system.open(path, "rb") as file:
+    with _opened_afresh(url) as file:
         if compression == "zip":
             with zipfile.ZipFile(file) as archive, archive.open(_sole_file_of(archive)) as member:
                 yield member

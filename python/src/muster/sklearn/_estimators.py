@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import logging
 import math
 import os
 import warnings
@@ -16,12 +17,17 @@ from sklearn.utils import check_random_state, check_scalar
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import _check_sample_weight, check_is_fitted, validate_data
 
-from .._forest.binning import LARGEST_TARGET, Summary
+from .._forest.binning import LARGEST_TARGET
 from .._forest.crew import Crew
+from .._forest.edges import MOST_BINS
 from .._forest.recipe import Recipe
 from .._forest.rows import Array, Rows
+from .._forest.summary import Summary
 from .._run.run import Run
+from . import _frames
 from ._training import Training, growth_for
+
+_log = logging.getLogger("muster")
 
 _OWN_PARAMETERS = ("growth", "max_bins", "run")
 _OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
@@ -42,7 +48,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         oob_score: bool = False,
         random_state: Any = None,
         growth: str = "auto",
-        max_bins: int = 32,
+        max_bins: int = MOST_BINS,
         run: Run | None = None,
     ) -> None:
         """The other parameters, and their defaults, are scikit-learn's.
@@ -50,7 +56,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         Args:
             growth: "trees" gives each worker all the rows and whole trees. "levels" bins the rows, shards them and
                 merges histograms. "auto" chooses by the table's size.
-            max_bins: Of a feature, for "levels". Up to 255.
+            max_bins: Of a feature, for "levels". At 255, which is the most, a feature that needs more gets them.
             run: Whose workers grow the trees. Without one, this process grows the same trees.
         """
         self.n_estimators = n_estimators
@@ -76,7 +82,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         return self
 
     def predict(self, X: Any) -> Any:
-        return self.to_sklearn().predict(X)
+        return self.to_sklearn().predict(self._features_of(X))
 
     @property
     def feature_importances_(self) -> Any:
@@ -95,6 +101,9 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         tags.input_tags.allow_nan = True
         return tags
 
+    def _features_of(self, X: Any) -> Any:
+        return _frames.for_predicting(X, getattr(self, "feature_names_in_", None))
+
     def _unfitted(self) -> Any:
         given = {name: value for name, value in self.get_params(deep=False).items() if name not in _OWN_PARAMETERS}
         if self.max_features == "default":
@@ -103,7 +112,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
 
     def _check_parameters(self) -> None:
         self._unfitted()._validate_params()
-        check_scalar(self.max_bins, "max_bins", Integral, min_val=2, max_val=255)
+        check_scalar(self.max_bins, "max_bins", Integral, min_val=2, max_val=MOST_BINS)
         if self.growth not in ("auto", "trees", "levels"):
             raise ValueError(f"growth must be 'auto', 'trees' or 'levels', not {self.growth!r}")
         if not isinstance(self.run, (Run, type(None))):
@@ -112,19 +121,23 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             raise ValueError("an out-of-bag score needs bootstrap=True")
 
     def _fit(self, X: Any, y: Any, sample_weight: Any) -> None:
-        summary, data = (self._survey if isinstance(y, str) else self._validate)(X, y, sample_weight)
+        summary, data = (self._read if isinstance(y, str) else self._validate)(X, y, sample_weight)
         if not summary.total_weight:
             raise ValueError("all sample weights are zero")
         if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:
             raise ValueError(f"the target {largest:g} is too large for squared errors: the limit is {LARGEST_TARGET:g}")
         growth = growth_for(summary) if self.growth == "auto" else self.growth
+        _log.info("growing a forest by %s, on %d rows of %d features", growth, summary.row_count, summary.feature_count)
+        names = getattr(self, "feature_names_in_", range(summary.feature_count))
         training = Training(Crew(self.run), self._recipe(summary, growth), growth, summary, data)
-        self.estimators_, self.growth_ = training.grow(), training.growth
+        self.estimators_, self.growth_ = training.grow(names), training.growth
         if self.oob_score:
             self._score_out_of_bag(*training.out_of_bag(self.estimators_))
 
     def _validate(self, X: Any, y: Any, sample_weight: Any) -> tuple[Summary, Any]:
-        X, y = validate_data(self, X, y, dtype=numpy.float32, order="C", ensure_all_finite="allow-nan")
+        X, y = validate_data(
+            self, _frames.for_training(X), y, dtype=numpy.float32, order="C", ensure_all_finite="allow-nan"
+        )
         if is_classifier(self):
             check_classification_targets(y)
             self.classes_, y = numpy.unique(y, return_inverse=True)
@@ -136,7 +149,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         rows = Rows(X, y, sample_weight)
         return Summary.of(rows), rows
 
-    def _survey(self, urls: Any, label: str, weight: Any) -> tuple[Summary, Any]:
+    def _read(self, urls: Any, label: str, weight: Any) -> tuple[Summary, Any]:
         from .._forest.columns import Columns
         from .._forest.files import Files
 
@@ -191,7 +204,7 @@ class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
     _plain = ensemble.RandomForestClassifier
 
     def predict_proba(self, X: Any) -> Any:
-        return self.to_sklearn().predict_proba(X)
+        return self.to_sklearn().predict_proba(self._features_of(X))
 
 
 class RandomForestRegressor(RegressorMixin, _Forest):  # type: ignore[misc]

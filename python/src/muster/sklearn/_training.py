@@ -3,17 +3,21 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
+import warnings
+from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import chain
 from typing import TYPE_CHECKING, Any, Callable
 
 import numpy
 
-from .._forest.binning import Binning, Summary, joined
+from .._forest.binning import Binning
 from .._forest.crew import Crew
+from .._forest.edges import Edges
 from .._forest.recipe import Recipe
-from .._forest.rows import Array, Lots, Rows
+from .._forest.rows import Array, Lots, Rows, joined
+from .._forest.summary import Summary
+from .._forest.survey import Survey
 from . import _trees
 
 if TYPE_CHECKING:
@@ -28,7 +32,7 @@ _MOST_CELLS_FOR_THREAD = 200_000_000
 
 
 def growth_for(summary: Summary) -> str:
-    return "levels" if summary.row_count * summary.sample.features.shape[1] > _MOST_CELLS_FOR_TREES else "trees"
+    return "levels" if summary.row_count * summary.feature_count > _MOST_CELLS_FOR_TREES else "trees"
 
 
 class Training:
@@ -42,12 +46,13 @@ class Training:
         self._files = data if isinstance(data, list) else []
         self._held = None if isinstance(data, list) else data
 
-    def grow(self) -> list[Any]:
+    def grow(self, names: Sequence[object]) -> list[Any]:
+        """`names` are those of the features."""
         from tqdm.auto import tqdm
 
         trees = []
         with tqdm(total=len(self._recipe.seeds), unit="tree", disable=None, leave=False) as bar:
-            by_levels = partial(self._by_levels, lambda depth: bar.set_postfix(level=depth))
+            by_levels = partial(self._by_levels, names, lambda depth: bar.set_postfix(level=depth))
             for tree in by_levels() if self.growth == "levels" else self._whole():
                 trees.append(tree)
                 bar.update()
@@ -87,14 +92,29 @@ class Training:
             yield seeds[:size]
             seeds = seeds[size:]
 
-    def _by_levels(self, on_pass: Callable[[int], object]) -> Iterator[Any]:
+    def _by_levels(self, names: Sequence[object], on_pass: Callable[[int], object]) -> Iterator[Any]:
         from .._forest.levels import Levels
 
-        binning = Binning(self._recipe, self._summary)
-        levels = Levels(self._crew, self._recipe, binning)
-        if self._held is None:
+        recipe, summary, rows = self._recipe, self._summary, self._held
+        if rows is None:
+            from .._forest.files import survey_of
+
+            survey = Survey.together(self._crew.map(survey_of, summary, self._files))
+        else:
+            lots = Lots.of(rows, recipe.least_weight)
+            survey = Survey.together([Survey.of(rows, lots.tickets, summary)])
+        edges = Edges.of(survey, recipe.classes, recipe.max_bins)
+        if edges.too_coarse:
+            warnings.warn(
+                f"the features {[names[k] for k in edges.too_coarse]} have more meaningful values than levels can keep"
+                " apart: replace each code by a statistic of its target, or use growth='trees'",
+                stacklevel=5,
+            )
+        binning = Binning(recipe, summary, edges, survey.sample.weights is not None)
+        levels = Levels(self._crew, recipe, binning)
+        if rows is None:
             saplings = levels.grow([partial(file.binned, binning) for file in self._files], on_pass)
         else:
-            saplings = levels.grow_on_rows(self._held, on_pass)
+            saplings = levels.grow_on_rows(rows, lots, on_pass)
         for sapling in saplings:
-            yield _trees.from_sapling(sapling, self._recipe, binning, self._summary.sample)
+            yield _trees.from_sapling(sapling, recipe, binning, survey.sample)

@@ -31,20 +31,20 @@ def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any
 
 
 def from_sapling(sapling: Sapling, recipe: Recipe, binning: Binning, sample: Rows) -> Any:
-    features, last_left_bins, gaps_go_left, left_children = sapling.splits.T
-    is_leaf = features < 0
+    columns, last_left_bins, gaps_go_left, left_children = sapling.splits.T
+    is_leaf = columns < 0
     weights, predictions, impurities = binning.describe(sapling.sums)
     if not weights[0]:  # It has drawn no row, so there are so few that the sample has them all.
         return _stump(recipe, sapling.seed, sample)
-    nodes = numpy.zeros(len(features), NODE_DTYPE)
+    nodes = numpy.zeros(len(columns), NODE_DTYPE)
     nodes["left_child"] = numpy.where(is_leaf, TREE_LEAF, left_children)
     nodes["right_child"] = numpy.where(is_leaf, TREE_LEAF, left_children + 1)
-    nodes["feature"] = numpy.where(is_leaf, TREE_UNDEFINED, features)
-    nodes["threshold"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.edges[features, last_left_bins])
+    nodes["feature"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.features[columns])
+    nodes["threshold"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.edges[columns, last_left_bins])
     nodes["missing_go_to_left"] = gaps_go_left > 0
     nodes["impurity"], nodes["weighted_n_node_samples"] = impurities, weights
     nodes["n_node_samples"] = sapling.sums[:, -1] if binning.counts_draws else numpy.ceil(weights.clip(max=2**62))
-    return _fitted(recipe, sapling.seed, len(binning.edges), sapling.depth, nodes, predictions)
+    return _fitted(recipe, sapling.seed, sample.features.shape[1], sapling.depth, nodes, predictions)
 
 
 def out_of_bag(trees: Sequence[Any], rows: Rows, lots: Lots) -> Array:

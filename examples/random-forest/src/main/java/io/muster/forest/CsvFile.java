@@ -62,10 +62,9 @@ public final class CsvFile {
                         + shortened(String.join(", ", header)));
             }
         }
-        // A column with no name is a margin, or the row numbers that R and pandas write.
         // Taking features in the order of their names gives one model however the columns are arranged.
         featureColumns = IntStream.range(0, header.size())
-                .filter(i -> i != labelColumn && !header.get(i).isEmpty())
+                .filter(i -> i != labelColumn && !SavedIndex.isCertain(header.get(i)))
                 .filter(i -> ignored.stream().noneMatch(header.get(i)::equalsIgnoreCase))
                 .boxed()
                 .sorted(Comparator.comparing(header::get, String.CASE_INSENSITIVE_ORDER))
@@ -241,10 +240,18 @@ public final class CsvFile {
 
     /** Trees use only the order of a feature's values, so their ranks stand in where doubles could make them equal. */
     private void convertFeatures() {
-        features.forEach(row -> table.rows().add(new double[row.length]));
-        for (int feature = 0; feature < featureColumns.length; feature++) {
-            int at = feature;
-            List<BigDecimal> values = features.stream().map(row -> row[at]).toList();
+        List<List<BigDecimal>> columns = IntStream.range(0, featureColumns.length)
+                .filter(at ->
+                        features.isEmpty() || !SavedIndex.holdsRowNumbers(header.get(featureColumns[at]), column(at)))
+                .mapToObj(this::column)
+                .toList();
+        if (columns.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "its only features look like saved row numbers: rename one to train on it");
+        }
+        features.forEach(_ -> table.rows().add(new double[columns.size()]));
+        for (int at = 0; at < columns.size(); at++) {
+            List<BigDecimal> values = columns.get(at);
             List<BigDecimal> ranked =
                     values.stream().allMatch(CsvFile::fitsDouble) ? null : List.copyOf(new TreeSet<>(values));
             for (int row = 0; row < values.size(); row++) {
@@ -253,6 +260,10 @@ public final class CsvFile {
                         ranked == null ? value.doubleValue() : Collections.binarySearch(ranked, value);
             }
         }
+    }
+
+    private List<BigDecimal> column(int feature) {
+        return features.stream().map(row -> row[feature]).toList();
     }
 
     private static boolean fitsDouble(BigDecimal number) {

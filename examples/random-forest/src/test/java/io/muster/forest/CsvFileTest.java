@@ -101,6 +101,14 @@ class CsvFileTest {
         }
     }
 
+    /** Python's tests read these examples too. */
+    @ParameterizedTest
+    @CsvFileSource(resources = "/indexes.tsv", delimiter = '\t')
+    void aSavedIndexIsNoFeatureAsInPython(String verdict, String name, String values) throws IOException {
+        String text = name + ",a,kind\n" + values.replace(" ", ",7,x\n") + ",7,y\n";
+        assertThat(read(text).rows().getFirst()).contains(7).hasSize(verdict.equals("feature") ? 2 : 1);
+    }
+
     @Test
     void aNoteMayHaveLinesAndCommas() throws IOException {
         assertThat(read("a,kind,\n1,x,\"Flat 2, Oak Road,\nLeeds, England\"\n2,y,\n")

@@ -1,0 +1,79 @@
+"""Tables on which bins of equal counts lose to an exact forest. Each gives features and targets."""
+
+import numpy
+
+
+def _features(random, rows, first=None):
+    X = random.random((rows, 4))
+    if first is not None:
+        X[:, 0] = first
+    return X.astype(numpy.float32)
+
+
+def _rare_class(random, is_inside):
+    """Likely inside, and as many again scattered outside."""
+    return random.random(len(is_inside)) < numpy.where(is_inside, 0.9, is_inside.mean() / 5)
+
+
+def _proportional(random, X):
+    return X, X[:, 0] * (1 + X[:, 1] + random.normal(0, 0.1, len(X)))
+
+
+def lognormal(random, rows):
+    return _proportional(random, _features(random, rows, random.lognormal(3, 1.3, rows)))
+
+
+def pareto(random, rows):
+    return _proportional(random, _features(random, rows, random.pareto(3, rows) * random.choice([-1, 1], rows)))
+
+
+def heavy_target(random, rows):
+    X = _features(random, rows)
+    return X, (abs(X[:, 0] - 0.37) + 2e-4) ** -0.7 * (1 + X[:, 1] + random.normal(0, 0.1, rows))
+
+
+def mostly_zero(random, rows):
+    return _proportional(random, _features(random, rows, random.lognormal(0, 1, rows) * (random.random(rows) < 0.02)))
+
+
+def outliers(random, rows):
+    X, y = lognormal(random, rows)
+    X[random.random(rows) < 0.001, :2] = [1e30, -1e30]
+    return X, numpy.where(X[:, 0] < 1e30, y, 0)
+
+
+def class_in_the_tail(random, rows):
+    X = _features(random, rows, random.lognormal(3, 1.3, rows))
+    return X, _rare_class(random, X[:, 0] > 2000)  # The last 0.02%.
+
+
+def class_in_a_band(random, rows):
+    X = _features(random, rows)
+    return X, _rare_class(random, abs(X[:, 0] - 0.37) < 0.0002)
+
+
+def band_beside_gaps(random, rows):
+    X, y = class_in_a_band(random, rows)
+    X[(random.random(X.shape) < 0.3) & ~y[:, None]] = numpy.nan
+    return X, y
+
+
+def band_among_many_classes(random, rows):
+    X, is_rare = class_in_a_band(random, rows)
+    return X, numpy.where(is_rare, 12, (4 * X[:, 0]).astype(int) * 3 + (3 * X[:, 1]).astype(int))
+
+
+def codes(random, rows):
+    X = _features(random, rows, random.integers(1000, size=rows))
+    effects = numpy.random.default_rng(0).normal(size=1000)
+    return X, effects[X[:, 0].astype(int)] + random.normal(0, 0.3, rows)
+
+
+def classes_by_code(random, rows):
+    X, y = codes(random, rows)
+    return X, y > 1
+
+
+def smooth(random, rows):
+    X = _features(random, rows)
+    return X, 10 * numpy.sin(numpy.pi * X[:, 0] * X[:, 1]) + 20 * (X[:, 2] - 0.5) ** 2 + random.normal(size=rows)
