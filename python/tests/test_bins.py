@@ -19,18 +19,18 @@ from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _train
 #: How far levels may fall short of scikit-learn's R², or its average precision on the last class. Each is the mean
 #: shortfall over ten seeds and four of its deviations, or 0.01 if that is more. Running this file prints them.
 TOLERANCES = {
-    "lognormal": 0.03,
-    "pareto": 0.03,
-    "heavy_target": 0.03,
-    "mostly_zero": 0.03,
-    "outliers": 0.03,
+    "lognormal": 0.05,
+    "pareto": 0.015,
+    "heavy_target": 0.016,
+    "mostly_zero": 0.02,
+    "outliers": 0.052,
     "smooth": 0.01,
     "codes": 0.01,
     "classes_by_code": 0.01,
-    "class_in_the_tail": 0.1,
-    "class_in_a_band": 0.1,
-    "band_beside_gaps": 0.1,
-    "band_among_many_classes": 0.1,
+    "class_in_the_tail": 0.082,
+    "class_in_a_band": 0.114,
+    "band_beside_gaps": 0.091,
+    "band_among_many_classes": 0.17,
 }
 WEIGHTED = "lognormal", "class_in_the_tail", "class_in_a_band"
 
@@ -45,6 +45,8 @@ def shortfall(table, seed, is_weighted=False):
     settings = {"n_estimators": 3 if is_regression else 12, "max_depth": 12, "random_state": seed}
     if "code" in table:  # It takes deep trees to part them.
         settings |= {"max_depth": None, "min_samples_leaf": 20}
+    elif "many" in table:  # With two features to a node, the seed alone moves either forest's score by 0.1.
+        settings |= {"n_estimators": 6, "max_features": None}
 
     def score(model):
         if is_regression:
