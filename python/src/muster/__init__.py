@@ -15,6 +15,7 @@ from ._handle import Asyncio, Blocking, Chained, Pending
 from ._leased import Delivery
 from ._namespaces import Namespace, NamespaceLimits, Namespaces
 from ._objects import Allreduce, Barrier, Counter, Latch, Map, Object, Page, Queue, Semaphore, Value
+from ._release import RELEASE as __version__  # noqa: F401
 from ._task import Task
 from ._tasks import Tasks
 from ._typing import TYPE_CHECKING

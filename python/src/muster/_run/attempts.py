@@ -14,6 +14,7 @@ from importlib.machinery import ModuleSpec
 from typing import Any, NamedTuple
 
 from .._errors import without_secrets
+from .._release import RELEASE
 from .._run_token import without_signatures
 from .board import Board, Call, Outcome, patiently, persistently
 from .cache import Cache
@@ -21,7 +22,7 @@ from .cancelling import RunCancelled
 from .code import Code, Imports, current_folders
 from .data import Store
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
-from .versions import ImportGuard, other_version_error
+from .versions import ImportGuard, other_release_error, other_version_error, release_of
 
 _LONGEST_TRACEBACK = 20_000
 
@@ -60,6 +61,8 @@ class Attempts:
 
     def make(self, call: Call) -> Answer:
         """Nothing shows which of the imported modules a call has used, so all of them count."""
+        if (drivers := release_of(call.code)) != RELEASE:
+            return self.fail(other_release_error(RELEASE, drivers))
         answer = self._call(call)
         if names := self._other_versions(call):
             return self.fail(other_version_error(names[0], self._drivers_code(call)))
@@ -111,7 +114,7 @@ class Attempts:
             try:
                 self._enter_folders(call.drivers_folders or self._first_folders)
                 with ImportGuard(drivers, self._refused):
-                    function, arguments, keywords = loader.load(call.pickled)
+                    _, function, arguments, keywords = loader.load(call.pickled)
                     self._imports.look(began)
                     result = ResultPickler(self._classes).pickle(function(*arguments, **keywords))
             finally:

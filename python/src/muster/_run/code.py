@@ -15,6 +15,7 @@ from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleS
 from typing import NamedTuple
 
 from .._import_witness import digest_on_disk, digest_when_loaded, installation_of, is_standard, spec_of, witnessed
+from .._release import RELEASE
 from .import_times import earliest_import_of
 from .pickling import digest_of
 
@@ -56,7 +57,8 @@ class Code:
 
     @cached_property
     def key(self) -> str:
-        return digest_of(self.packed)
+        """It names the release, since one more field in a call or an outcome would crash the previous release."""
+        return f"{RELEASE}-{digest_of(self.packed)}"
 
     @cached_property
     def is_on_drivers_disk(self) -> bool | None:

@@ -14,6 +14,7 @@ from typing import Any, Callable, TypeVar
 from weakref import WeakValueDictionary
 
 from .._errors import MusterError, Status
+from .._release import RELEASE
 from .board import NOT_BEGUN, Board, Call, Outcome, follows_unfinished, patiently
 from .code import Code, Imports, current_folders
 from .data import Inputs
@@ -102,9 +103,10 @@ class Executor(concurrent.futures.Executor):
                 self._lock.wait_for(lambda: not self._pending)
             self._callbacks.join()
 
-    def _pickle(self, call: object, access_by_size: Callable[[int], Access] | None = None) -> Pickle:
+    def _pickle(self, call: tuple[Any, ...], access_by_size: Callable[[int], Access] | None = None) -> Pickle:
         self._require_open()
-        return CallPickler(self._classes, access_by_size).pickle(call)
+        # The release gives the call a key of its own, and a shape that keeps a worker of 0.6.0 from making it.
+        return CallPickler(self._classes, access_by_size).pickle((RELEASE, *call))
 
     def _submit(self, function: Callable[..., Any], made: Pickle) -> Future[Any]:
         while isinstance(function, partial):

@@ -6,11 +6,13 @@ import threading
 from collections import deque
 from typing import Any, Callable, NamedTuple
 
+from .._release import RELEASE
 from .board import Board, Outcome, patiently
 from .code import Code, Imports
 from .data import Store
 from .pickling import Classes, Loader, size_of
 from .reuse import Reuse
+from .versions import other_release_error, release_of
 
 _KEPT_BYTES = 64 << 20
 _KEPT_SHARE_OF_ROOM = 1 / 8
@@ -118,6 +120,8 @@ class Results:
         self.free_data(kept.outcome)
 
     def _load(self, outcome: Outcome) -> Ending:
+        if (workers := release_of(outcome.code)) != RELEASE:
+            return Ending(failure=other_release_error(workers, RELEASE))
         try:
             value = Loader(self._classes, self._store_of(outcome).read).load(outcome.pickled)
             if outcome.traceback is None:

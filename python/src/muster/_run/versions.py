@@ -1,4 +1,4 @@
-"""Keeps a worker from answering with other versions of the program's modules than its driver has."""
+"""Keeps a worker from answering with other versions of Muster or the program's modules than its driver has."""
 
 from __future__ import annotations
 
@@ -49,6 +49,17 @@ class ImportGuard:
             self._asked.append(spec)
             self._refused[spec.name] = spec
             raise _Refusal
+
+
+def release_of(code_key: str) -> str:
+    """Of whoever made the key. Release 0.6.0 gave none."""
+    return code_key.rpartition("-")[0] or "0.6.0"
+
+
+def other_release_error(workers: str, drivers: str) -> RuntimeError:
+    return RuntimeError(
+        f"the call's worker has release {workers} of Muster, and the driver {drivers}: install the same for both"
+    )
 
 
 def other_version_error(name: str, drivers: Code) -> ImportError:

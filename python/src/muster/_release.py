@@ -1,0 +1,3 @@
+"""This package's release, which `pyproject.toml` reads too."""
+
+RELEASE = "0.7.0"
