@@ -1,12 +1,14 @@
 package io.muster.simulation.oldlogs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.muster.node.entry.Commands;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import io.muster.simulation.oldlogs.History.Snapshot;
 import io.muster.simulation.oldlogs.History.Step;
+import io.muster.simulation.oldmessages.Traffic;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.StateMachine;
 import io.muster.state.compat.Format2Tasks;
@@ -22,6 +24,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A log entry must do for ever what its release did. If this fails, a change lacks its predicate in {@code LogRules}:
@@ -78,6 +81,21 @@ class OldLogsTest {
     @MethodSource("histories")
     void soDoesOneThatThisReleaseSavesAndLoadsOnTheWay(History history) {
         replayWhole(history, 61);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void thePreviousReleaseMakesTheSameOfWhatThisOneLogsBeforeTheRaise(long seed) throws IOException {
+        String checkout = System.getenv().getOrDefault("MUSTER_PREVIOUS", "");
+        assumeFalse(checkout.isEmpty(), "MUSTER_PREVIOUS is not set: see scripts/previous-release");
+        try (Release previous = Release.builtIn(Path.of(checkout))) {
+            History history =
+                    SimulatedLogs.record(previous, seed, () -> Traffic.playLogs(seed, SimulatedLogs::onAppend));
+
+            assertThat(history.events()).filteredOn(Step.class::isInstance).hasSizeGreaterThan(100);
+            fromEachSnapshotTheEntriesGiveTheReleasesAnswersAndItsNextSnapshot(history);
+            aReplicaThatReplaysEverythingEqualsEachSnapshot(history);
+        }
     }
 
     private static Replay replayWhole(History history, int entriesPerReload) {

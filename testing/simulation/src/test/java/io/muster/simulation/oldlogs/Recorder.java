@@ -1,11 +1,9 @@
 package io.muster.simulation.oldlogs;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Makes a recording for {@link OldLogsTest}. Its arguments are the file to write, the number of random logs, the seeds
@@ -20,11 +18,7 @@ final class Recorder {
     public static void main(String[] arguments) throws IOException {
         List<Release> releases = new ArrayList<>();
         for (String checkout : List.of(arguments).subList(3, arguments.length)) {
-            try (Stream<Path> files = Files.list(Path.of(checkout, "cli/target/run"))) {
-                List<Path> jars =
-                        files.filter(file -> file.toString().endsWith(".jar")).toList();
-                releases.add(new Release(jars));
-            }
+            releases.add(Release.builtIn(Path.of(checkout)));
         }
         Release release = releases.removeLast();
         List<History> histories = new ArrayList<>();

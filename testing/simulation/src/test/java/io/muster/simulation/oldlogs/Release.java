@@ -14,6 +14,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.ConstructorUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -36,7 +38,14 @@ final class Release extends URLClassLoader {
     private final List<String> classNames = new ArrayList<>();
     private final Map<String, Class<?>> types = new HashMap<>();
 
-    Release(List<Path> jars) throws IOException {
+    static Release builtIn(Path checkout) throws IOException {
+        try (Stream<Path> files = Files.list(checkout.resolve("cli/target/run"))) {
+            return new Release(
+                    files.filter(file -> file.toString().endsWith(".jar")).toList());
+        }
+    }
+
+    private Release(List<Path> jars) throws IOException {
         super(
                 jars.stream().map(jar -> Failable.get(jar.toUri()::toURL)).toArray(URL[]::new),
                 ClassLoader.getPlatformClassLoader());

@@ -25,8 +25,13 @@ public final class SimulatedLogs {
     }
 
     static History record(Release release, long seed) {
+        return record(release, seed, () -> release.callStatic("SeededRun", "run", seed, null));
+    }
+
+    /** What the release makes of the entries that the run passes to {@link #onAppend}. */
+    static synchronized History record(Release release, long seed, Runnable run) {
         LOGS.clear();
-        release.callStatic("SeededRun", "run", seed, null);
+        run.run();
         ReleasedGroups groups =
                 new ReleasedGroups(release, "simulated-" + seed, GroupStates.DEFAULT_FORGET_AFTER_MILLIS);
         TreeSet<Integer> founded = new TreeSet<>(LOGS.keySet());

@@ -2,6 +2,7 @@ package io.muster.tools.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.tools.faults.Releases.Release;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,12 +27,12 @@ final class BenchProcess implements AutoCloseable {
     private boolean measuring;
     private long failed;
 
-    BenchProcess(Rig rig, List<String> jvmFlags, List<String> arguments) throws IOException {
+    BenchProcess(Rig rig, Release release, List<String> jvmFlags, List<String> arguments) throws IOException {
         this.rig = rig;
         List<String> all = new ArrayList<>(List.of("bench"));
         all.addAll(arguments);
         all.addAll(List.of("--progress", "--warmup=1", "--until-eof"));
-        process = rig.begin(jvmFlags, all.toArray(String[]::new));
+        process = rig.begin(release, jvmFlags, all.toArray(String[]::new));
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
         reader = Thread.ofPlatform().daemon().start(this::read);
     }

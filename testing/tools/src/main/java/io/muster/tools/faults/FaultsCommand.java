@@ -102,7 +102,7 @@ public final class FaultsCommand implements Callable<Integer> {
         requireUsage(!isGiven("--cluster", "--rate", "--workers"), "--cluster, --rate and --workers go with --seconds");
         requireUsage(
                 port == null || (port > 0 && port < Address.MAX_PORT - 2000), "--port must leave 2,000 ports above it");
-        Releases releases = previous == null ? null : new Releases(previous);
+        Releases releases = previous == null ? null : new Releases(previous, true);
         requireUsage(
                 releases == null || Files.exists(releases.previousJar()),
                 "--previous must be a checkout in which `./muster` has been run, and " + previous + " is not");

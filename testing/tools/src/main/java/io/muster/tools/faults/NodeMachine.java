@@ -37,8 +37,10 @@ final class NodeMachine {
         this.index = index;
         this.firstPort = firstPort;
         disk = new NodeDisk(process().data());
-        release = index % 3 == 1 ? Release.CURRENT : Release.PREVIOUS;
-        alternates = index % 3 == 0;
+        Releases releases = rig.releases();
+        boolean isMixed = releases != null && releases.isMixedAtOnce();
+        release = isMixed && index % 3 == 1 ? Release.CURRENT : Release.PREVIOUS;
+        alternates = isMixed && index % 3 == 0;
     }
 
     /** Where clients and peers reach it. */

@@ -17,8 +17,9 @@ import java.util.List;
  * The two releases of a mixed cluster.
  *
  * @param previousCheckout built
+ * @param isMixedAtOnce otherwise all nodes begin with the previous release
  */
-record Releases(Path previousCheckout) {
+record Releases(Path previousCheckout, boolean isMixedAtOnce) {
     /** At the usual minute, most scenarios would end before the releases had compared any digests. */
     private static final long AUDIT_MILLIS = 1000;
 

@@ -6,6 +6,7 @@ import io.muster.cli.local.LocalCluster;
 import io.muster.client.Muster;
 import io.muster.faults.net.Switchboard;
 import io.muster.server.Founding;
+import io.muster.tools.faults.Releases.Release;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -159,10 +160,17 @@ final class Rig {
     }
 
     Process begin(List<String> jvm, String... arguments) throws IOException {
+        return begin(Release.CURRENT, jvm, arguments);
+    }
+
+    Process begin(Release release, List<String> jvm, String... arguments) throws IOException {
         List<String> all = new ArrayList<>(List.of(arguments));
         all.add("--cluster=" + String.join(",", addresses()));
         log("muster " + String.join(" ", arguments));
-        return Processes.start(Processes.muster(jvm, all));
+        return Processes.start(
+                release == Release.CURRENT
+                        ? Processes.muster(jvm, all)
+                        : Objects.requireNonNull(releases).previousCommand(jvm, all));
     }
 
     Processes.Outcome outcomeOf(Process command) throws IOException {

@@ -39,7 +39,7 @@ record Soak(int periods, Duration period, int wipeEvery, List<String> bench, Lis
     void play(Trial trial, Consumer<String> table) throws IOException, InterruptedException {
         trial.underProbes();
         List<SoakPeriod> rows = new ArrayList<>();
-        try (BenchProcess load = new BenchProcess(trial.rig, benchJvmFlags, bench);
+        try (BenchProcess load = new BenchProcess(trial.rig, Releases.Release.CURRENT, benchJvmFlags, bench);
                 DiskGauge disks = new DiskGauge(trial.rig)) {
             trial.await(Trial.PROGRESS, "the workload starts", () -> load.isMeasuring() || !load.isRunning());
             table.accept(SoakPeriod.HEADING);
