@@ -42,8 +42,8 @@ spec:
   replicas: 3
   serviceName: muster-nodes
   podManagementPolicy: Parallel # No node is ready until the others run too.
-  # With Parallel, a rolling update may stop one pod while another is down. docs/containers.md has a safe loop.
-  updateStrategy: {type: OnDelete}
+  # With Parallel, an update may delete one pod while another is down. Its preStop hook then keeps its node running.
+  updateStrategy: {type: RollingUpdate}
   selector:
     matchLabels: {app: muster}
   template:
@@ -51,7 +51,7 @@ spec:
       labels: {app: muster}
     spec:
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 1860 # The hook's 30 minutes, and one to hand over.
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
@@ -71,7 +71,7 @@ spec:
             matchLabels: {app: muster}
       containers:
         - name: muster
-          image: muster # Replace it with where you pushed yours.
+          image: muster:${project.version} # Put your registry before it.
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -103,17 +103,28 @@ spec:
             - {name: main, containerPort: 7400}
             - {name: redis, containerPort: 8400}
             - {name: https, containerPort: 9400}
+          lifecycle:
+            preStop:
+              exec:
+                command: # It asks over loopback, since a name that failed to resolve would end the wait.
+                  - sh
+                  - -c
+                  - >-
+                    /opt/muster/bin/muster safe-to-stop "$POD.$NODES:7400" --wait=30m
+                    --cluster=127.0.0.1:7400 --credentials=/etc/muster/node
           # The HTTP port opens once the node has met the others and replayed its log.
           startupProbe:
             httpGet: {path: /health, port: https, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 3
             failureThreshold: 900
+            terminationGracePeriodSeconds: 30
           livenessProbe:
             httpGet: {path: /health, port: https, scheme: HTTPS}
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+            terminationGracePeriodSeconds: 30
           readinessProbe:
             httpGet: {path: /ready, port: https, scheme: HTTPS}
             periodSeconds: 2

@@ -56,9 +56,8 @@ def the_budget_and_the_services_select_the_pods():
     assert all(each["spec"]["selector"] == labels for each in kubernetes.objects if each["kind"] == "Service")
 
 
-def kubernetes_never_rolls_the_pods():
-    """Under Parallel, a rolling update stops the next pod though another is not ready, and ignores the budget."""
-    assert kubernetes.stateful_set["updateStrategy"] == {"type": "OnDelete"}
+def the_image_is_tagged_with_the_release():
+    assert kubernetes.container["image"] == "muster:" + command("--version").split()[1]
 
 
 def one_command_founds_the_cluster_behind_a_name_with_dead_addresses():
@@ -138,9 +137,37 @@ def a_replaced_token_ends_only_the_clients_that_keep_it():
     assert count_everywhere() == {6}
 
 
+def a_rolling_update_stops_no_node_while_another_is_down():
+    """Under Parallel, Kubernetes deletes the next pod though another is not ready, and ignores the budget."""
+    assert kubernetes.stateful_set["updateStrategy"] == {"type": "RollingUpdate"}
+    kubernetes.delete("muster-0", gracefully=False)
+    assert count_everywhere() == {7}
+    kubernetes.dns.silent = True
+    hook = pods["muster-2"].start_pre_stop_hook()
+    assert any("waiting" in line and "muster-1" in line for line in hook.stderr)
+    kubernetes.dns.silent = False
+    assert any("waiting" in line and "muster-1" not in line for line in hook.stderr)
+    assert count_everywhere() == {8}
+    assert hook.poll() is None
+
+    kubernetes.create("muster-0")
+    for name in "muster-2", "muster-1", "muster-0":
+        hook = hook if name == "muster-2" else pods[name].start_pre_stop_hook()
+        assert hook.wait() == 0, hook.stderr.read()
+        assert kubernetes.delete(name, gracefully=True) == 0
+        kubernetes.create(name)
+    assert count_everywhere() == {9}
+
+
+def the_last_pod_of_a_stopping_cluster_does_not_wait():
+    kubernetes.delete("muster-0", gracefully=False)
+    kubernetes.delete("muster-1", gracefully=False)
+    assert pods["muster-2"].start_pre_stop_hook().wait() == 1
+
+
 for step in (
     the_budget_and_the_services_select_the_pods,
-    kubernetes_never_rolls_the_pods,
+    the_image_is_tagged_with_the_release,
     one_command_founds_the_cluster_behind_a_name_with_dead_addresses,
     each_node_is_in_its_pods_zone,
     a_silent_name_server_hides_no_address,
@@ -148,6 +175,8 @@ for step in (
     a_pod_that_lost_its_volume_joins_through_the_service_alone,
     an_expired_certificate_shows_and_is_renewed_without_a_restart,
     a_replaced_token_ends_only_the_clients_that_keep_it,
+    a_rolling_update_stops_no_node_while_another_is_down,
+    the_last_pod_of_a_stopping_cluster_does_not_wait,
 ):
     print(time.strftime("%T"), step.__name__, flush=True)
     step()

@@ -133,8 +133,10 @@ class Pod:
         paths = {each["mountPath"]: kubernetes.volume(name, each["name"]) for each in self._container["volumeMounts"]}
         paths["/opt/muster"] = kubernetes.archive
         entry = re.search("^ENTRYPOINT (.*)", (kubernetes.archive / "etc/Containerfile").read_text(), re.M)[1]
+        self._locate = lambda word: re.sub("|".join(paths), lambda found: str(paths[found[0]]), word)
+        self._environment = {**os.environ, **variables}
         command = [
-            re.sub("|".join(paths), lambda found: str(paths[found[0]]), expand(word))
+            self._locate(expand(word))
             for word in json.loads(entry) + self._container["args"]
             if word.partition("=")[0] != without
         ]
@@ -143,8 +145,14 @@ class Pod:
             nsenter --net=/proc/1/ns/net ip link set pod{host} master pods up
             ip address add {self.address}/24 dev eth0; ip link set eth0 up; ip link set lo up; exec "$@" """
         self.process = subprocess.Popen(
-            ["unshare", "--net", "--mount", "sh", "-c", setup, name, *command], env={**os.environ, **variables}
+            ["unshare", "--net", "--mount", "sh", "-c", setup, name, *command], env=self._environment
         )
+
+    def start_pre_stop_hook(self):
+        """The kubelet sends SIGTERM once this has ended, whether it has failed or not."""
+        command = map(self._locate, self._container["lifecycle"]["preStop"]["exec"]["command"])
+        inside = ["nsenter", f"--net=/proc/{self.process.pid}/ns/net"]
+        return subprocess.Popen([*inside, *command], env=self._environment, stderr=subprocess.PIPE, text=True)
 
     def get(self, path, port="https", token=""):
         assert self.process.poll() is None, "the container has exited"
