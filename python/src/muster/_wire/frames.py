@@ -9,7 +9,9 @@ from .._typing import Any, NamedTuple
 from . import values
 from .primitives import BYTE, MalformedError, Reader, name, text, varint
 
+#: The hello begins with the version that nodes of the previous release demand, and ends with the highest spoken.
 VERSION = 6
+HIGHEST_VERSION = 7
 MAX_TOKEN_BYTES = 4080
 DEFAULT_NAMESPACE = 0
 NO_WAIT_LIMIT = -1
@@ -62,7 +64,7 @@ def frame(frame_type: int, body: bytes = b"", more_bytes: int = 0) -> bytes:
 
 
 def hello(token: str) -> bytes:
-    return frame(HELLO, b"MSTR" + varint(VERSION) + text(token))
+    return frame(HELLO, b"MSTR" + varint(VERSION) + text(token) + varint(HIGHEST_VERSION))
 
 
 def header(flags: int, namespace: int, wait_limit_millis: int, identity: bytes) -> bytes:

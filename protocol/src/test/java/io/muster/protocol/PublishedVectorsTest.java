@@ -127,7 +127,8 @@ class PublishedVectorsTest {
                 Frames.HELLO,
                 out -> out.i32(Frames.MAGIC)
                         .varint(Frames.VERSION)
-                        .text(hello.get("token").asText()));
+                        .text(hello.get("token").asText())
+                        .varint(Versions.CURRENT));
         JsonNode welcome = section("welcome");
         assertFrame(welcome, Frames.WELCOME, out -> {
             out.varint(Frames.VERSION).text(welcome.get("cluster_id").asText()).raw(bytes(welcome.get("id")));

@@ -166,7 +166,13 @@ final class Channel implements Link.Listener {
     }
 
     void hello(String authToken) {
-        sendNote(note(Frames.HELLO).i32(Frames.MAGIC).varint(Frames.VERSION).text(authToken), true);
+        sendNote(
+                note(Frames.HELLO)
+                        .i32(Frames.MAGIC)
+                        .varint(Frames.VERSION)
+                        .text(authToken)
+                        .varint(Versions.CURRENT),
+                true);
     }
 
     /** Comes before the first call. */
