@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Coroutine, Generator, Iterator
 from ._engine.request import Request
 from ._handle import Asyncio, Blocking, Form, Handle, given, remote
 from ._objects import Map, SharedObject
-from ._task import Task
+from ._task import Task as Task
 from ._task_history import Trail
 from ._task_loop import Loop, require_done
 from ._task_worker import Terms, Worker
