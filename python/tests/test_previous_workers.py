@@ -12,7 +12,10 @@ from test_one_process import in_a_fork
 import muster
 
 PREVIOUS = os.environ.get("MUSTER_PREVIOUS")
-pytestmark = pytest.mark.skipif(not PREVIOUS, reason="MUSTER_PREVIOUS names no built checkout of 0.6.0")
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(not PREVIOUS, reason="MUSTER_PREVIOUS names no built checkout of 0.6.0"),
+]
 
 
 @pytest.fixture(scope="module")
