@@ -57,6 +57,8 @@ installed, and everyone who asks is given the object that was installed. `asynci
   a signal just behind an `await` hides a call's outcome in the same way, so `test_resume_after_signal.py` tries both clients. With the rule in force, no version needs to be required.
 - **Refusing only an equal call would not do.** A program may repeat a whole block, whose first call is not the last one made.
 
+The tests of both rules also passed on Python 3.9 and 3.14, without gevent and eventlet.
+
 Two limits remain. Handlers that exist before the first numbered call are installed afresh, which undoes `siginterrupt` and a handler that C code has put over them.
 An exception that another thread injects comes through no handler, and is not noticed.
 

@@ -7,6 +7,7 @@ which is installed later is wrapped at once, and whoever asks for one gets the v
 from __future__ import annotations
 
 import sys
+from functools import wraps
 from types import FrameType
 
 from .._typing import Any, Callable
@@ -63,10 +64,12 @@ def _runs_handlers() -> bool:
     return True
 
 
+@wraps(_install)
 def _set_handler(number: int, handler: Any, /) -> object:
     return _unwrapped(_install(number, _Witness(handler) if callable(handler) else handler))
 
 
+@wraps(_installed)
 def _get_handler(number: int, /) -> object:
     return _unwrapped(_installed(number))
 
