@@ -87,6 +87,10 @@ record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain, 
                 throw failure;
             }
             throw e;
+        } finally {
+            if (Thread.currentThread().isInterrupted()) { // An executor's task that was cancelled drops its result.
+                request.mayGoUnread();
+            }
         }
     }
 

@@ -109,6 +109,13 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         return withdrawn[0];
     }
 
+    @Override
+    public synchronized void noteUnread(Request<?> request) {
+        if (named != null) {
+            named.noteUnread(request);
+        }
+    }
+
     /** Blocks while leases and items are being given back, and throws if an item is left over. A thread that may not, logs that. */
     @Override
     public void close() {

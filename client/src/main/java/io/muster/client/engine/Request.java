@@ -10,6 +10,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ public class Request<T> extends CompletableFuture<T> {
     public interface Owner {
         /** Gives the request up, but leaves its future to the caller. False if it already has an outcome. */
         boolean withdraw(Request<?> request);
+
+        /** The request has not been given up, but its caller may never see its outcome. */
+        void noteUnread(Request<?> request);
 
         /** Throws on a thread that cannot wait for a reply. */
         void checkMayBlock();
@@ -93,6 +98,9 @@ public class Request<T> extends CompletableFuture<T> {
     @Nullable
     String clusterId;
 
+    /** Whether a caller has been shown that it has ended. */
+    volatile boolean isRead;
+
     // Guarded by the engine.
     /** Set while it has no outcome. */
     @Nullable
@@ -100,6 +108,9 @@ public class Request<T> extends CompletableFuture<T> {
 
     @Nullable
     CompletableFuture<?> room;
+
+    /** Whether it is numbered, and is under way or has used its number. An equal request would then be another call. */
+    boolean holdsNumber;
 
     long waitLimitAt = Time.NEVER;
 
@@ -170,20 +181,67 @@ public class Request<T> extends CompletableFuture<T> {
     @Override
     public T join() {
         checkMayWait();
-        return super.join();
+        try {
+            return super.join();
+        } finally {
+            isRead = true;
+        }
     }
 
     @Override
     public T get() throws InterruptedException, ExecutionException {
         checkMayWait();
-        return super.get();
+        try {
+            super.get();
+        } catch (InterruptedException e) {
+            owner.noteUnread(this);
+            throw e;
+        } catch (ExecutionException e) {
+            isRead = true;
+            throw e;
+        }
+        return join();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        try {
+            super.get(timeout, unit);
+        } catch (InterruptedException | TimeoutException e) {
+            owner.noteUnread(this);
+            throw e;
+        } catch (ExecutionException e) {
+            isRead = true;
+            throw e;
+        }
+        return join();
+    }
+
+    @Override
+    public T getNow(T ifAbsent) {
+        return super.isDone() ? join() : ifAbsent;
+    }
+
+    @Override
+    public boolean isDone() {
+        boolean isDone = super.isDone();
+        if (isDone) {
+            isRead = true;
+        }
+        return isDone;
+    }
+
+    /** For a blocking call whose thread has been interrupted, perhaps too late to give the request up. */
+    public void mayGoUnread() {
+        isRead = false;
+        owner.noteUnread(this);
     }
 
     private void checkMayWait() {
         if (collected) {
             throw new IllegalStateException("a chain's calls have no results until the whole chain has been sent");
         }
-        if (!isDone()) {
+        if (!super.isDone()) {
             owner.checkMayBlock();
         }
     }

@@ -1,0 +1,166 @@
+package io.muster.client;
+
+import static io.muster.client.ScriptedCluster.threeNodes;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.muster.client.ScriptedCluster.Received;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A numbered call runs once, although its caller stops waiting for it and makes it again. */
+class InterruptsTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final Muster ada = threeNodes().clientName("ada").build(cluster);
+    private final Counter trees = ada.counter("trees");
+
+    interface Action {
+        void on(CompletableFuture<?> future) throws Exception;
+    }
+
+    InterruptsTest() {
+        cluster.mayBlock = true;
+    }
+
+    @Test
+    void anInterruptedBlockingCallIsGivenUpAndItsRepeatKeepsItsNumber() {
+        Thread.currentThread().interrupt();
+        assertThatExceptionOfType(OutcomeUnknownException.class).isThrownBy(trees::incrementAndGet);
+        assertThat(Thread.interrupted()).isTrue();
+
+        assertNextAddIs("ada#1");
+    }
+
+    @Test
+    void anInterruptJustBehindABlockingCallLeavesItsResultAndRefusesItsRepeat() {
+        long count = trees.block(() -> {
+            var add = trees.incrementAndGetAsync();
+            cluster.next().answer(1);
+            Thread.currentThread().interrupt();
+            return add;
+        });
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(count).isEqualTo(1);
+
+        assertRefused(trees.incrementAndGetAsync());
+    }
+
+    static Stream<Named<Action>> waysToStopWaiting() {
+        return Stream.of(
+                Named.of("a timeout", InterruptsTest::timeOut),
+                Named.of("an interrupt", future -> interrupt(future, CompletableFuture::get)),
+                Named.of("an interrupt of a timed wait", future -> interrupt(future, same -> same.get(9, SECONDS))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("waysToStopWaiting")
+    void aCallThatGoesOnIsNotRepeatedUntilItHasBeenRead(Action stopWaiting) throws Exception {
+        var add = trees.incrementAndGetAsync();
+        Received sent = cluster.next();
+        stopWaiting.on(add);
+        assertRefused(trees.incrementAndGetAsync());
+
+        sent.answer(1);
+        assertThat(add.cancel(true)).isFalse();
+        assertRefused(trees.incrementAndGetAsync());
+
+        assertThat(add.join()).isEqualTo(1);
+        assertNextAddIs("ada#2");
+    }
+
+    static Stream<Named<Action>> waysToRead() {
+        return Stream.of(
+                Named.of("get", CompletableFuture::get),
+                Named.of("a timed get", future -> future.get(0, SECONDS)),
+                Named.of("getNow", future -> future.getNow(null)),
+                Named.of("isDone", future -> assertThat(future.isDone()).isTrue()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("waysToRead")
+    void aProgramMayPollAFuture(Action read) throws Exception {
+        var add = trees.incrementAndGetAsync();
+        timeOut(add);
+        cluster.next().answer(1);
+        read.on(add);
+
+        assertNextAddIs("ada#2");
+    }
+
+    @Test
+    void oneThatIsCancelledInTimeIsRepeatedUnderItsNumber() {
+        var add = trees.incrementAndGetAsync();
+        cluster.next();
+        timeOut(add);
+        assertThat(add.cancel(true)).isTrue();
+
+        assertNextAddIs("ada#1");
+    }
+
+    @Test
+    void otherCallsGoOnAndAResumeEndsTheRefusal() {
+        timeOut(trees.incrementAndGetAsync());
+        cluster.next().answer(1);
+        var other = trees.getAsync();
+        cluster.next().answer(1);
+        assertThat(other).isCompletedWithValue(1L);
+        assertRefused(trees.incrementAndGetAsync());
+
+        ada.resumeAsync();
+        cluster.next().answer(null);
+
+        assertNextAddIs("ada#1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsAChainOrAPollRepeated(boolean isChain) {
+        Function<Muster, CompletableFuture<?>> call = client -> isChain
+                ? client.chainAsync(next -> next.counter("trees").incrementAndGetAsync())
+                : client.queue("jobs").pollAsync();
+        timeOut(call.apply(ada));
+        cluster.takeAll();
+
+        assertRefused(call.apply(ada));
+    }
+
+    @Test
+    void aStepMayBeRepeatedAtOnce() {
+        Counter step = ada.step("claim").counter("trees");
+        timeOut(step.incrementAndGetAsync());
+        step.incrementAndGetAsync();
+
+        assertThat(cluster.takeAll()).map(each -> each.call().identity()).containsExactly("ada/claim", "ada/claim");
+    }
+
+    private static void timeOut(CompletableFuture<?> future) {
+        assertThatExceptionOfType(TimeoutException.class).isThrownBy(() -> future.get(0, SECONDS));
+    }
+
+    private static void interrupt(CompletableFuture<?> future, Action wait) {
+        Thread.currentThread().interrupt();
+        assertThatExceptionOfType(InterruptedException.class).isThrownBy(() -> wait.on(future));
+    }
+
+    private void assertRefused(CompletableFuture<?> repeat) {
+        assertThat(repeat).isCompletedExceptionally();
+        assertThatThrownBy(repeat::join)
+                .hasCauseInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("read that call's future");
+        cluster.assertNothingSent();
+    }
+
+    private void assertNextAddIs(String identity) {
+        trees.incrementAndGetAsync();
+        assertThat(cluster.next().call().identity()).isEqualTo(identity);
+    }
+}
