@@ -107,13 +107,14 @@ class InterruptsTest {
     }
 
     @Test
-    void otherCallsGoOnAndAResumeEndsTheRefusal() {
+    void otherCallsGoOnButNoCheckpointUntilAResume() {
         timeOut(trees.incrementAndGetAsync());
         cluster.next().answer(1);
         var other = trees.getAsync();
         cluster.next().answer(1);
         assertThat(other).isCompletedWithValue(1L);
         assertRefused(trees.incrementAndGetAsync());
+        assertRefused(ada.checkpointAsync(new byte[1]));
 
         ada.resumeAsync();
         cluster.next().answer(null);

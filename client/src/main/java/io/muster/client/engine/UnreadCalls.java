@@ -19,16 +19,18 @@ final class UnreadCalls {
         }
     }
 
-    /** Throws if the request may be meant as the repeat of one. */
-    void requireNoRepeat(Request<?> request) {
+    /** Throws if the request may be meant as the repeat of one, or is a checkpoint, whose state may lack its outcome. */
+    void check(Request<?> request) {
         if (requests.isEmpty()) {
             return;
         }
         requests.removeIf(earlier -> !isUnread(earlier));
         for (Request<?> earlier : requests) {
-            if (requests.size() > MOST_COMPARED || earlier.body.equals(request.body)) {
-                throw new IllegalStateException(request.describe() + " may repeat " + earlier.describe()
-                        + ", which a timeout or an interrupt did not stop, and would then run twice: read that call's future, "
+            if (request.kind == Request.Kind.CHECKPOINT
+                    || requests.size() > MOST_COMPARED
+                    || earlier.body.equals(request.body)) {
+                throw new IllegalStateException(request.describe() + " cannot follow " + earlier.describe()
+                        + ", which a timeout or an interrupt did not stop, and which might then run twice: read that call's future, "
                         + "or resume. To limit a call's time, use withDeadline");
             }
         }
