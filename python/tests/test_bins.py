@@ -141,6 +141,13 @@ def test_only_codes_pay_for_finer_bins(table, rows):
     assert not Edges.of(survey_of(X, y), classes, 255).finer
 
 
+@pytest.mark.parametrize(("features", "is_codes"), [(1, True), (2, True), (4, False)])
+def test_rows_that_repeat_are_taken_for_codes_only_if_they_have_few_features(features, is_codes):
+    random = numpy.random.default_rng(0)
+    X, y = random.random((3000, features)), random.integers(2, size=3000)
+    assert bool(Edges.of(survey_of(X.repeat(5, axis=0), y.repeat(5)), 2, 255).finer) == is_codes
+
+
 def test_codes_beyond_the_finer_bins_are_named_and_a_lower_max_bins_is_kept(monkeypatch):
     monkeypatch.setattr(edges, "MOST_FINER_BINS", 500)
     X, y = hard_tables.codes(numpy.random.default_rng(0), 10_000)

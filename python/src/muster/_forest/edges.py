@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy
 
-from .rows import Array
+from .rows import Array, Lots
 from .survey import Survey
 
 MOST_BINS = 255
@@ -24,6 +24,10 @@ _CANDIDATES = 1024
 _MOST_CHANNELS = 64
 #: The share of the target's variance that bins may hide, and by how many deviations chance must be ruled out.
 _NEGLIGIBLE, _DEVIATIONS = 0.01, 5
+#: The share that is worth a warning, once the finer bins have run out.
+_HARMFUL = 0.05
+#: Rows that agree in this many features with more values than bins are copies, and not a code's separate trials.
+_FEATURES_THAT_TELL_COPIES = 3
 
 
 class Edges(NamedTuple):
@@ -42,14 +46,14 @@ class Edges(NamedTuple):
             feature = _Feature(survey, number, targets)
             cuts = feature.cuts(max_bins)
             usual.append(feature.edges_at(cuts))
-            if max_bins == MOST_BINS and (needed := feature.finer_cuts_needed(cuts)):
+            if max_bins == MOST_BINS and (needed := feature.finer_cuts_needed(cuts, _NEGLIGIBLE)):
                 needs[number] = needed
         finer, too_coarse, left = {}, [], MOST_FINER_BINS
         for place, number in enumerate(sorted(needs, key=needs.__getitem__)):
             count = min(needs[number], left // (len(needs) - place))
             feature = _Feature(survey, number, targets)
             finer[number], left = feature.edges_at(feature.even_cuts(count)), left - count
-            if count < needs[number]:
+            if count < feature.finer_cuts_needed(feature.cuts(max_bins), _HARMFUL):
                 too_coarse.append(number)
         return Edges(usual, finer, sorted(too_coarse))
 
@@ -62,7 +66,7 @@ class _Targets:
         weights = survey.sample.weights_or_ones()
         self.weights = weights / weights.max() * self.stand_for
         self.weights /= self.weights.sum()
-        self.are_classes = classes > 0
+        self.are_trials = _are_trials(survey)
         if classes:
             # Too many classes share channels with those that are about as common.
             self.count = min(classes, _MOST_CHANNELS)
@@ -82,8 +86,17 @@ class _Targets:
 
     def sums(self, rows: Array, bins: Array, bin_count: int, weights: Array | float) -> Array:
         """By bin and channel."""
-        places, amounts = bins * self.count + self.channels[:, rows], self.amounts[:, rows] * weights
+        places, amounts = bins * self.count + self.channels.take(rows, 1), self.amounts.take(rows, 1) * weights
         return numpy.bincount(places.ravel(), amounts.ravel(), bin_count * self.count).reshape(bin_count, -1)
+
+
+def _are_trials(survey: Survey) -> Array:
+    """Which of the sample's rows are evidence of their own. Copies would make every value seem to mean something."""
+    hashes = Lots.hashes_of(survey.sample)
+    are_new: Array = numpy.append(True, hashes[1:] != hashes[:-1])
+    some = numpy.sort(survey.sample.features[numpy.flatnonzero(are_new)[: 16 * MOST_BINS]], axis=0)
+    varied = ((some[1:] > some[:-1]).sum(axis=0) >= MOST_BINS).sum()
+    return are_new | (varied < _FEATURES_THAT_TELL_COPIES)
 
 
 class _Feature:
@@ -91,7 +104,7 @@ class _Feature:
 
     def __init__(self, survey: Survey, number: int, targets: _Targets) -> None:
         self._targets = targets
-        column = survey.sample.features[:, number]
+        column = survey.sample.features[:, number].copy()
         self._rows = numpy.flatnonzero(~numpy.isnan(column))
         sample = column[self._rows]
         low, high = (end[numpy.isfinite(end)] for end in (survey.lowest[number], -survey.negated_highest[number]))
@@ -137,33 +150,35 @@ class _Feature:
         count = min(count, distinct - 1)
         return numpy.arange(1, count + 1) * distinct // (count + 1)
 
-    def finer_cuts_needed(self, cuts: Array) -> int:
+    def finer_cuts_needed(self, cuts: Array, may_hide: float) -> int:
         """How many more it takes to show what these hide of the target, as far as the sample can tell."""
         if len(cuts) >= len(self._values) - 1:
             return 0
-        most = min(len(self._values) - 1, len(self._rows) // 2)
-        finest, doubt = self._unexplained(numpy.union1d(cuts, self.even_cuts(most)))
-        count = 0
-        while count < most:
-            hidden = self._unexplained(numpy.union1d(cuts, self.even_cuts(count)))[0] - finest
-            if (hidden <= _NEGLIGIBLE + _DEVIATIONS * doubt * (not count)).all():
-                break
+        targets = self._targets
+        are_trials = targets.are_trials[self._rows]
+        rows = self._rows[are_trials]
+        channels, amounts = targets.channels.take(rows, 1).ravel(), targets.amounts.take(rows, 1).ravel()
+        total, squares, fourths = (
+            numpy.bincount(channels, each, targets.count) for each in (amounts, amounts**2, (amounts**2) ** 2)
+        )
+        size = max(1, len(rows))
+        whole = (squares - total**2 / size).clip(min=1e-9 * squares + 1e-100)
+
+        def unexplained(count: int) -> Array:
+            """By channel, the share of the variance that lies within the bins, with that many more cuts."""
+            bins = self._bins(numpy.append(cuts, self.even_cuts(count)))[are_trials]
+            counts = numpy.bincount(bins, minlength=1)
+            between = (targets.sums(rows, bins, len(counts), 1.0) ** 2 / counts.clip(min=1)[:, None]).sum(axis=0)
+            shares: Array = (squares - between) / whole * (size - 1) / max(1, size - int(numpy.count_nonzero(counts)))
+            return shares
+
+        count, most = 0, min(len(self._values) - 1, size // 2)
+        finest = unexplained(most)
+        # A channel that rests on a few rows is explained by any bins that happen to set those apart.
+        doubt = math.sqrt(2 * most / (size - most) / size) + numpy.sqrt(fourths) / whole
+        while count < most and (unexplained(count) - finest > may_hide + _DEVIATIONS * doubt * (not count)).any():
             count = min(most, 2 * count or MOST_BINS - 1)
         return count
-
-    def _unexplained(self, cuts: Array) -> tuple[Array, Array]:
-        """By channel, the share of the sample's variance that lies within these bins, and its deviation by chance."""
-        targets, rows, bins = self._targets, self._rows, self._bins(cuts)
-        counts = numpy.bincount(bins, minlength=len(cuts) + 1)
-        sums = targets.sums(rows, bins, len(counts), 1.0)
-        channels, amounts = targets.channels[:, rows].ravel(), targets.amounts[:, rows].ravel()
-        squares, fourths = (numpy.bincount(channels, each, targets.count) for each in (amounts**2, (amounts**2) ** 2))
-        whole = (squares - sums.sum(axis=0) ** 2 / max(1, len(rows))).clip(min=1e-9 * squares + 1e-100)
-        within = squares - (sums**2 / counts.clip(min=1)[:, None]).sum(axis=0)
-        freedom = max(1, len(rows) - int(numpy.count_nonzero(counts)))
-        # A channel that rests on a few rows is explained by any bins that happen to set those apart.
-        doubt = numpy.sqrt(2 * len(cuts) / freedom / max(1, len(rows))) + numpy.sqrt(fourths) / whole
-        return within / whole * (len(rows) - 1) / freedom, doubt
 
     def _by_target(self, count: int) -> list[int]:
         """The cuts of a tree on this feature alone, grown best first."""

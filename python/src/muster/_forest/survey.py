@@ -46,7 +46,7 @@ class Survey(NamedTuple):
 
     @staticmethod
     def together(parts: Iterable[Survey]) -> Survey:
-        """The sample gets an order by its contents, so that sums over it round alike however it was gathered."""
+        """The sample gets an order by its contents, so sums over it always round alike, and equal rows are adjacent."""
         samples, all_chances = [], []
         ends: list[Array] = []
         for part in parts:
