@@ -16,6 +16,8 @@ from muster._forest.summary import Summary
 from muster._forest.survey import Survey
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
+pytestmark = pytest.mark.slow
+
 #: How far levels may fall short of scikit-learn's R², or its average precision on the last class. Each is the mean
 #: shortfall over ten seeds and four of its deviations, or 0.01 if that is more. Running this file prints them.
 TOLERANCES = {

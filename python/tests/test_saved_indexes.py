@@ -37,6 +37,7 @@ def test_a_column_is_an_index_by_its_name_or_by_its_values_too(tmp_path, form, v
     assert model.predict(X).tolist() == model.predict_proba(X).argmax(axis=1).tolist() == y.tolist()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("growth", ["trees", "levels"])
 @pytest.mark.parametrize("kind", [RandomForestClassifier, RandomForestRegressor])
 def test_sorted_rows_that_were_saved_thrice_give_the_model_of_the_bare_table(tmp_path, growth, kind):

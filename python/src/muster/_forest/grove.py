@@ -14,8 +14,7 @@ from .._handle import Blocking
 from .._objects import Map
 from .._run.board import patiently
 from .._run.serving import MARGIN, current_worker
-from .._task import Task
-from .._tasks import Tasks
+from .._tasks import Task, Tasks
 from .binning import Binned, Binning
 from .recipe import Recipe
 from .rows import Array, Lots, Rows
