@@ -16,7 +16,7 @@ import muster
 from muster import _renewals
 from muster._engine.request import Options
 from muster._task_history import Trail
-from muster._task_worker import Terms, Worker
+from muster._task_worker import Terms, Worker, operation
 
 
 class SlowProxy(Proxy):
@@ -227,3 +227,21 @@ def test_a_worker_whose_lease_has_ended_renews_again_while_its_finish_claims():
     finishing = worker.finish([], claims=True)
     next(finishing)
     assert worker.renewal() is not None
+
+
+def test_a_task_to_announce_begins_only_once_the_set_has_answered_and_not_if_it_has_ended():
+    worker = Worker("t", Terms(3, 300, 3, True, 0, "", False), Options(), Trail("t", 3, {}))
+    worker._take(array("q", [~0, 1, ~2]))
+    steps = worker.next_index()
+    assert next(steps).operation == operation("tasks", "t", "renew", (worker._number, array("q", [0, 1, 2])))
+    with pytest.raises(StopIteration, match="0"):
+        steps.send(True)
+    worker.begin_ending()
+    with pytest.raises(StopIteration, match="1"):
+        next(worker.next_index())
+    worker.begin_ending()
+    steps = worker.next_index()
+    next(steps)
+    with pytest.raises(muster.DidNotHappenError):
+        steps.throw(muster.DidNotHappenError(muster.Status.ABORTED, "the tasks were aborted"))
+    assert worker.has_failed

@@ -74,6 +74,8 @@ class Worker:
         self._proven = False
         #: The tasks that it has yet to end. Never changed in place, as renewals read it.
         self._held: tuple[int, ...] = ()
+        #: Those of its last grant that it must tell the set of before it begins them.
+        self._to_announce: set[int] = set()
         #: The one that is ending, which is renewed meanwhile.
         self._ending: tuple[int, ...] = ()
         #: Whether its last task had been won or its lease had ended. A claim then says what it is to do.
@@ -88,7 +90,21 @@ class Worker:
             except MusterError as error:
                 self._note(error)
                 raise
-        return None if self.all_done else self._held[0]
+        if self.all_done:
+            return None
+        index = self._held[0]
+        if index in self._to_announce:
+            yield from self._announce()
+        return index
+
+    def _announce(self) -> Generator[Request[Any], Any, None]:
+        """The attempt then counts even if the task kills this process at once."""
+        try:
+            yield self._request("change", "renew", self._number, array("q", self._held))
+        except MusterError as error:
+            if error.status in _CANCELLING:  # After any other, the body's own renewals say the same later.
+                self._note(error)
+                raise
 
     def begin_ending(self) -> None:
         """Sets the first task aside for `finish` or `fail`, one of which must follow."""
@@ -205,7 +221,9 @@ class Worker:
             self.final_value = grant
             self.all_done = True
         else:
-            self._held = tuple(grant.tolist())
+            granted = grant.tolist()
+            self._held = tuple(~task if task < 0 else task for task in granted)
+            self._to_announce = {~task for task in granted if task < 0}
             self._grants += 1
             self.trail.granted(self._terms.batch, self._held)
 

@@ -7,6 +7,7 @@ import io.muster.protocol.TaskCalls;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class HeldTasks {
     private final Duration lease;
     private final Runnable renewal = this::renew;
 
+    private long[] asGranted = {};
     private long[] tasks = {};
     private int first;
     private int grants;
@@ -61,7 +63,8 @@ final class HeldTasks {
         if (released || granted.length == 0) {
             return;
         }
-        tasks = granted;
+        asGranted = granted;
+        tasks = TaskCalls.tasksIn(granted);
         first = 0;
         grants++;
         leaseEnded = false;
@@ -97,7 +100,30 @@ final class HeldTasks {
         return size() == 0;
     }
 
+    /**
+     * Tells the set that the worker is at its first task, if the grant asks for that. It fails only if no attempt can count
+     * any more, since the body's own renewals say the same later.
+     */
+    CompletableFuture<?> announceFirst() {
+        Request<Object> renew;
+        synchronized (this) {
+            if (isEmpty() || !TaskCalls.isToAnnounce(asGranted[first])) {
+                return CompletableFuture.completedFuture(this);
+            }
+            renew = renewalVia(caller);
+        }
+        caller.engine().submitPaced(renew);
+        return renew.handle((held, failure) -> {
+            noteCancellation(failure);
+            requireWanted();
+            return this;
+        });
+    }
+
     synchronized int beginFirst() {
+        if (released) {
+            throw new CancellationException();
+        }
         isInBody = true;
         return (int) tasks[first];
     }
@@ -162,8 +188,7 @@ final class HeldTasks {
             apart = renewing;
             renewing = true;
             renewingApart |= apart;
-            Caller via = apart ? caller.withDeadline(lease) : caller;
-            renew = request(via, "renew", worker, Arrays.copyOfRange(tasks, first, tasks.length));
+            renew = renewalVia(apart ? caller.withDeadline(lease) : caller);
             grant = grants;
         }
         if (apart) {
@@ -172,11 +197,19 @@ final class HeldTasks {
             caller.engine().submitPaced(renew);
         }
         renew.whenComplete((held, failure) -> {
-            if (failure instanceof MusterException refusal && CANCELLING.contains(refusal.status())) {
-                cancellation = refusal;
-            }
+            noteCancellation(failure);
             renewed(grant, apart, Boolean.FALSE.equals(held) || cancellation != null);
         });
+    }
+
+    private Request<Object> renewalVia(Caller via) {
+        return request(via, "renew", worker, Arrays.copyOfRange(tasks, first, tasks.length));
+    }
+
+    private void noteCancellation(@Nullable Throwable failure) {
+        if (failure instanceof MusterException refusal && CANCELLING.contains(refusal.status())) {
+            cancellation = refusal;
+        }
     }
 
     /** A worker that waits in {@code finish} learns only this way that its lease has ended. */

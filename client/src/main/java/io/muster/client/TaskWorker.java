@@ -274,8 +274,10 @@ final class TaskWorker {
         if (held.isEmpty()) {
             return send(loopCall("claim", withClaim())).thenCompose(this::claimed);
         }
-        current = new Task(held.beginFirst(), caller.lends(), this::onLostWrite, held);
-        return completedFuture(current);
+        return held.announceFirst().thenApply(announced -> {
+            current = new Task(held.beginFirst(), caller.lends(), this::onLostWrite, held);
+            return current;
+        });
     }
 
     private @Nullable Object[] withClaim(Object... first) {
@@ -294,7 +296,7 @@ final class TaskWorker {
             allDone = true;
             return completedFuture(null);
         }
-        trail.granted(hint, tasks);
+        trail.granted(hint, TaskCalls.tasksIn(tasks));
         held.take(tasks);
         return begin();
     }

@@ -69,6 +69,25 @@ class TasksTest {
     }
 
     @Test
+    void aTaskToAnnounceBeginsOnlyOnceTheSetHasAnsweredAndNotIfItHasEnded() {
+        List<Integer> begun = new ArrayList<>();
+        CompletableFuture<Void> run =
+                ada.tasks("t", 3).inBatchesOf(3).runAsync(task -> completedFuture(begun.add(task.index())));
+        answer("claim", new long[] {TaskCalls.toAnnounce(0), 1, TaskCalls.toAnnounce(2)});
+        Received announcement = sent(1).get(0);
+        assertThat(announcement.call().operation()).startsWith("tasks t renew");
+        assertThat(argumentsOf(announcement).get(1)).isEqualTo(new long[] {0, 1, 2});
+        assertThat(begun).isEmpty();
+
+        announcement.answer(true);
+        answer("finish", new long[0]);
+        answer("finish", new long[0]);
+        sent(1).get(0).refuse(Status.ABORTED);
+        assertThat(begun).containsExactly(0, 1);
+        assertThat(run).isCompletedExceptionally();
+    }
+
+    @Test
     void aWorkerThatWasBeatenAsksWhatIsLeftOfItsBatch() {
         List<Integer> begun = new ArrayList<>();
         CompletableFuture<Void> run =

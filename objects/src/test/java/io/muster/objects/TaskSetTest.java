@@ -8,6 +8,7 @@ import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.FakeHost.Reply;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,18 @@ class TaskSetTest {
                 "grant", count, id(worker), duplicates, maxAttempts, worker, LEASE_MILLIS, batchSize, proven, hint);
     }
 
-    private long[] claim(String worker) {
+    private long[] grantTo(String worker) {
         long[] grants = (long[]) tryClaim(worker).value();
         return Arrays.copyOfRange(grants, 2, grants.length);
+    }
+
+    /** As a worker that hears the answer, and is about to begin. */
+    private long[] claim(String worker) {
+        long[] grant = grantTo(worker);
+        if (grant.length > 0 && TaskCalls.isToAnnounce(grant[0])) {
+            renew(worker, TaskCalls.tasksIn(grant));
+        }
+        return TaskCalls.tasksIn(grant);
     }
 
     private boolean commits(long batch, long... numbers) {
@@ -256,6 +266,8 @@ class TaskSetTest {
     @Test
     void aTaskThatKillsItsWorkersAbortsTheSetWhenItWouldGoOutOnceMore() {
         Reply driver = tasks.send("await", 1);
+        assertThat(claim("unannounced")).containsExactly(0);
+        pass(LEASE_MILLIS);
         for (int worker = 0; worker < 10; worker++) {
             assertThat(claim("w" + worker)).containsExactly(0);
             pass(LEASE_MILLIS);
@@ -263,6 +275,48 @@ class TaskSetTest {
         assertThat(driver.isWaiting()).isTrue();
         assertThat(claim("next")).isEmpty();
         assertThat(driver.message()).contains("task 0 failed 10 times", "w9 died");
+    }
+
+    @Test
+    void aWorkerThatDiesIsNotBlamedForTheTaskBehindTheOneThatItWasAt() {
+        count = batchSize = 2;
+        maxAttempts = 1;
+        claim("ada");
+        complete(0);
+        assertThat(renew("ada", 0, 1)).isEqualTo(true);
+        pass(LEASE_MILLIS);
+        assertThat(status("lapsed")).isEqualTo(1L);
+        assertThat((List<?>) tasks.call("failures")).isEmpty();
+        assertThat(claim("bob")).containsExactly(1);
+
+        pass(LEASE_MILLIS);
+        assertThat(claim("cyd")).isEmpty();
+        assertThat(status("aborted")).isEqualTo("task 1 failed once: its worker bob died or went silent");
+        assertThat(((Map<?, ?>) ((List<?>) tasks.call("failures")).get(0)).get("holder"))
+                .isEqualTo("bob");
+    }
+
+    @Test
+    void onlyLaterHoldersAnnounceATaskUnlessTheSetAllowsFewAttempts() {
+        count = 2;
+        assertThat(grantTo("ada")).containsExactly(0);
+        assertThat(grantTo("bob")).containsExactly(1);
+        pass(LEASE_MILLIS);
+        assertThat(grantTo("cyd")).containsExactly(TaskCalls.toAnnounce(0));
+        assertThat(grantTo("bob")).containsExactly(1);
+        maxAttempts = 9;
+        assertThat(grantTo("bob")).containsExactly(TaskCalls.toAnnounce(1));
+    }
+
+    @Test
+    void aLeaseOfVersion6CountsAsFailedThoughItsWorkerNeverRenewedIt() {
+        maxAttempts = 1;
+        tasks.rules = LogRules.VERSION_6;
+        assertThat(grantTo("ada")).containsExactly(0);
+        tasks.rules = LogRules.CURRENT;
+        pass(LEASE_MILLIS);
+        assertThat(claim("bob")).isEmpty();
+        assertThat(status("aborted")).isEqualTo("task 0 failed once: its worker ada died or went silent");
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.FakeHost.Reply;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ class WavesTest {
     private long[] claim(int worker) {
         long[] grants =
                 (long[]) tasks.call("grant", count, worker, duplicates, 0, "w", leaseMillis, batchSize, true, null);
-        return Arrays.copyOfRange(grants, 2, grants.length);
+        return TaskCalls.tasksIn(Arrays.copyOfRange(grants, 2, grants.length));
     }
 
     private List<?> reserve(int desk, long... numbers) {

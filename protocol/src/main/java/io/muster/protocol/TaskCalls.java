@@ -1,5 +1,7 @@
 package io.muster.protocol;
 
+import java.util.Arrays;
+
 /** What clients, nodes and groups must agree on about tasks. */
 public final class TaskCalls {
     public static final String TYPE = "tasks";
@@ -40,6 +42,21 @@ public final class TaskCalls {
     /** The COUNT of a grant carries 32 bits of the digest above the number of tasks. A set from before version 6 knows no more. */
     public static long withJob(int count, byte[] digest) {
         return Math.max(1, Integer.toUnsignedLong(LittleEndian.getInt(digest, 0))) << COUNT_BITS | count;
+    }
+
+    /** How a grant gives a task that its worker must announce before it begins, by a renewal that names it first. */
+    public static long toAnnounce(long task) {
+        return ~task;
+    }
+
+    public static boolean isToAnnounce(long granted) {
+        return granted < 0;
+    }
+
+    public static long[] tasksIn(long[] grant) {
+        return Arrays.stream(grant)
+                .map(granted -> isToAnnounce(granted) ? ~granted : granted)
+                .toArray();
     }
 
     public static int countIn(long countAndJob) {

@@ -8,6 +8,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
+import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraRange;
 import java.util.Arrays;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class Session implements BulkSender {
     private int unfinishedFrameBytes;
     private int unanswered;
     private boolean closed;
+    private int highestVersion = Versions.CURRENT;
     private boolean toldToMove;
     private boolean hasAskedOfAddresses;
 
@@ -414,6 +416,15 @@ public final class Session implements BulkSender {
 
     boolean isGreeted() {
         return role != null;
+    }
+
+    /** The highest version that both the client and this node speak. */
+    int highestVersion() {
+        return highestVersion;
+    }
+
+    void speakUpTo(int version) {
+        highestVersion = version;
     }
 
     boolean authenticate(String token) {

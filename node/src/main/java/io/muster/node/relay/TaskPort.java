@@ -11,6 +11,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,7 +61,9 @@ final class TaskPort implements BatcherPort {
         } else if (!session.role().isNode() && WorkerCalls.takes(view)) {
             relay.pending.list(call, 0);
             boolean isAlone = !call.request.isChain && !session.isClosed();
-            call.taskSlots = workers.accept(view, call.tag, session::isClosed, isAlone ? session::inlet : null);
+            boolean canAnnounce = session.highestVersion() > Versions.PREVIOUS;
+            call.taskSlots =
+                    workers.accept(view, call.tag, canAnnounce, session::isClosed, isAlone ? session::inlet : null);
         } else {
             return false;
         }

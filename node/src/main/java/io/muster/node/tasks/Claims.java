@@ -2,6 +2,7 @@ package io.muster.node.tasks;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -227,14 +228,28 @@ final class Claims {
             if (tasks == 0) {
                 park(port, caller);
             } else {
-                served.add(caller);
-                results.put(caller, Values.result(Arrays.copyOfRange(grants, at, at + tasks)));
+                long[] grant = Arrays.copyOfRange(grants, at, at + tasks);
                 working.put(caller.worker, haveRivals);
+                if (caller.canAnnounce || Arrays.stream(grant).noneMatch(TaskCalls::isToAnnounce)) {
+                    served.add(caller);
+                    results.put(caller, Values.result(grant));
+                } else {
+                    announceFor(port, caller, TaskCalls.tasksIn(grant));
+                }
             }
             at += tasks;
         }
         noteUnclaimed(grants[0]);
         WorkerCall.answer(served, caller -> Objects.requireNonNull(results.get(caller)));
+    }
+
+    /** Or a task that kills such workers would never use up its attempts. */
+    private void announceFor(BatcherPort port, WorkerCall caller, long[] tasks) {
+        batcher.set.ask(
+                port,
+                batcher.set.operation("renew", caller.worker, tasks),
+                () -> WorkerCall.moveOn(List.of(caller)),
+                _ -> WorkerCall.answer(List.of(caller), Values.result(tasks)));
     }
 
     private void onNews(BatcherPort port, byte[] result) {

@@ -48,6 +48,9 @@ final class WorkerCall {
 
     int tasksWanted;
 
+    /** False for a client of version 6, which cannot read a grant that asks it to announce a task. */
+    boolean canAnnounce;
+
     @Nullable
     FinalRead finalRead;
 

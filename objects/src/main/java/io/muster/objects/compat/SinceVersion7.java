@@ -15,4 +15,9 @@ public interface SinceVersion7 {
     default boolean isSinceVersion7() {
         return version() >= 7;
     }
+
+    /** Before, every lapse of a lease failed an attempt at its task, even if the worker had never heard of that. */
+    default boolean blamesOnlyAnnouncedTasks() {
+        return isSinceVersion7();
+    }
 }

@@ -8,6 +8,11 @@ import java.util.function.IntFunction;
 
 /** One worker's hold on its tasks. One that has lapsed is kept with the task that it was at, in case it comes back. */
 final class Lease {
+    static final int NO_TASK = -1;
+
+    /** Before version 7, a worker was taken to be at its first task, even if it had never heard of that. */
+    static final int ANY_TASK = -2;
+
     final long worker;
     final String holder;
     final long millis;
@@ -18,6 +23,9 @@ final class Lease {
     long grantedAt;
     long expiry;
     boolean lapsed;
+
+    /** The task that its worker last said it was at. */
+    int announced = ANY_TASK;
 
     Lease(long worker, String holder, long millis, long grantedAt) {
         this.worker = worker;
@@ -30,6 +38,17 @@ final class Lease {
     void add(OpenTask task) {
         tasks.add(task);
         task.leases.add(this);
+    }
+
+    /** A worker that has announced no task, or only an earlier one, may never have learned of this. */
+    boolean hasFailed() {
+        return lapsed && (announced == ANY_TASK || announced == tasks.get(0).index);
+    }
+
+    void announce(long task) {
+        if (announced != ANY_TASK && task == tasks.get(0).index) {
+            announced = (int) task;
+        }
     }
 
     long bytes() {

@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
  *
  * <ul>
  *   <li>{@code grant COUNT (WORKER CLAIM)...}: null if all are done, or a vector of the number of unclaimed tasks and,
- *       for each claim, how many tasks it gets and which.
+ *       for each claim, how many tasks it gets and which, as a worker is told them.
  *   <li>{@code grant-next}: the same for workers that have just finished tasks. Their leases take the place of those that
  *       ended, so a full node or namespace allows them.
  *   <li>{@code decide COUNT BATCH TASKS RECEIPTS DESK}: a list of whether the batch is committed or else never will be,
@@ -76,7 +76,10 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         for (Claim claim : claims) {
             List<OpenTask> tasks = live.grant(claim, rules, now);
             result.add(tasks.size());
-            tasks.forEach(task -> result.add(task.index));
+            for (OpenTask task : tasks) {
+                boolean announces = rules.blamesOnlyAnnouncedTasks() && live.needsAnnouncing(task);
+                result.add(announces ? TaskCalls.toAnnounce(task.index) : task.index);
+            }
             if (!tasks.isEmpty()) {
                 set.watchers.onGrant();
             }

@@ -52,7 +52,15 @@ final class OpenTask {
 
     /** A lapse stops counting if its holder comes back. */
     int failures() {
-        return errors + leases.size() - liveLeases();
+        int failures = errors;
+        for (int i = 0; i < leases.size(); i++) {
+            failures += leases.get(i).hasFailed() ? 1 : 0;
+        }
+        return failures;
+    }
+
+    private boolean hasLapsed() {
+        return leases.size() > liveLeases();
     }
 
     void fail(String holder, String message, long now) {
@@ -87,8 +95,9 @@ final class OpenTask {
 
     String lastFailure() {
         String last = error;
+        boolean hasFailed = failures() > 0;
         for (Lease lease : leases) {
-            if (lease.lapsed && (errors == 0 || lease.expiry > failedAt)) {
+            if ((hasFailed ? lease.hasFailed() : lease.lapsed) && (errors == 0 || lease.expiry > failedAt)) {
                 last = "its worker " + lease.holder + " died or went silent";
             }
         }
@@ -104,7 +113,7 @@ final class OpenTask {
 
     /** 0 for a task that has had an error, 1 for one whose worker is silent, 3 for a reserved one, and 2 for the rest. */
     int concern() {
-        return isReserved() ? 3 : errors > 0 ? 0 : failures() > 0 ? 1 : 2;
+        return isReserved() ? 3 : errors > 0 ? 0 : hasLapsed() ? 1 : 2;
     }
 
     Map<String, Object> describe(long now, LogRules rules) {
@@ -123,14 +132,20 @@ final class OpenTask {
         described.put("attempts", attempts);
         described.put("failures", failures());
         described.put("millis", Math.max(0, now - (running ? shown.get(0).grantedAt : grantedAt)));
-        if (failures() > 0) {
+        if (errors > 0 || hasLapsed()) {
             described.put("error", lastFailure());
         }
         return described;
     }
 
     Map<String, Object> describeFailure(String traceback) {
-        String holder = errors > 0 ? failedBy : leases.get(0).holder;
+        String holder = errors > 0
+                ? failedBy
+                : leases.stream()
+                        .filter(lease -> lease.hasFailed() || lease.announced == Lease.ANY_TASK)
+                        .findFirst()
+                        .orElseThrow()
+                        .holder;
         return Map.of(
                 "task",
                 index,

@@ -155,6 +155,7 @@ final class Schedule {
             return held.tasks;
         }
         Lease lease = new Lease(claim.worker(), claim.holder(), claim.leaseMillis(), now);
+        lease.announced = rules.blamesOnlyAnnouncedTasks() ? Lease.NO_TASK : Lease.ANY_TASK;
         int room = Math.min(claim.tasks(), MAX_OPEN - taskLeases.tasks().size());
         long[] hint = claim.hint();
         boolean isThrough =
@@ -180,6 +181,14 @@ final class Schedule {
             reviewAt = Math.min(reviewAt, Math.min(lease.expiry, wantedAt(lease.tasks.get(0))));
         }
         return lease.tasks;
+    }
+
+    /**
+     * Whether a worker must announce this task of its lease before it begins, so that the attempt counts even if the task kills
+     * it at once. That costs a call, so a task's first holder is spared it, unless the set allows few attempts.
+     */
+    boolean needsAnnouncing(OpenTask task) {
+        return task.leases.size() > 1 || maxAttempts < DEFAULT_MAX_ATTEMPTS;
     }
 
     /** A task that has failed or is running elsewhere goes alone, so that no others are stuck behind it. */
@@ -310,6 +319,7 @@ final class Schedule {
         Lease lease = taskLeases.leaseOf(worker);
         boolean known = lease != null && Arrays.stream(tasks).anyMatch(task -> task == lease.tasks.get(0).index);
         if (lease != null && known) {
+            lease.announce(tasks[0]);
             renew(lease, now);
         }
         return known;
@@ -344,6 +354,7 @@ final class Schedule {
         }
         Lease held = taskLeases.leaseOf(wanted.worker);
         if (held != null && held.tasks.contains(task)) {
+            held.announce(index);
             renew(held, now);
         } else {
             release(wanted.worker, now);
@@ -506,6 +517,7 @@ final class Schedule {
             case SPARE -> unclaimed.restoreSpare(in.natural());
             case TASK -> taskLeases.open(OpenTask.read(in));
             case LEASE -> taskLeases.restoreLease(in);
+            case TaskLeases.ANNOUNCED -> taskLeases.restoreAnnounced(in);
             case RESTING -> rest(in.natural(), in.i64());
             case OFFERED -> offered.add(in.natural());
             default -> throw RecordRuns.unknown(tag);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The open tasks, and the leases under which workers hold them. A lease lasts as long as it has a task. */
 final class TaskLeases {
+    static final int ANNOUNCED = 44;
+
     private final Map<Integer, OpenTask> tasks = new LinkedHashMap<>();
     private final Map<Long, Lease> leases = new LinkedHashMap<>();
     private int liveLeases;
@@ -79,7 +81,7 @@ final class TaskLeases {
         bytes += task.bytes();
     }
 
-    /** Returns when the next lease expires. Only a worker's first task is blamed, and those behind it are set free. */
+    /** Returns when the next lease expires. Only a worker's first task can be blamed, and those behind it are set free. */
     long expire(long now) {
         long next = Long.MAX_VALUE;
         for (Lease lease : leases.values()) {
@@ -112,6 +114,16 @@ final class TaskLeases {
 
     void save(RecordRuns records, int taskTag, int leaseTag) {
         records.addNow(taskTag, tasks.values(), OpenTask::write).addNow(leaseTag, leases.values(), Lease::write);
+        records.addNow(
+                ANNOUNCED,
+                leases.values().stream()
+                        .filter(lease -> lease.announced != Lease.ANY_TASK)
+                        .toList(),
+                (lease, out) -> out.i64(lease.worker).signed(lease.announced));
+    }
+
+    void restoreAnnounced(ByteReader in) {
+        Objects.requireNonNull(leases.get(in.i64())).announced = (int) in.signed();
     }
 
     void restoreLease(ByteReader in) {

@@ -193,6 +193,7 @@ public final class TaskSet implements LiveObject {
         arguments.end();
         set.requireLive(set.count);
         Lease lease = new Lease(worker, holder, millis, call.now());
+        lease.announced = call.rules().blamesOnlyAnnouncedTasks() ? task : Lease.ANY_TASK;
         call.reserve(lease.bytes());
         return set.schedule != null && set.schedule.hold(lease, task, call.now());
     }

@@ -8,6 +8,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
@@ -59,7 +60,7 @@ class StagingTest extends StagingStory {
         replica.state.allow(new Room(Long.MAX_VALUE / 2, 0, 1 << 20, false));
         replica.full = true;
         Object[] grant = {3, 8, true, 3, "bob", 1000, 1, true, null};
-        assertThat(callSet(replica, 2, "grant-next", grant)).isEqualTo(new long[] {1, 1, 1});
+        assertThat(callSet(replica, 2, "grant-next", grant)).isEqualTo(new long[] {1, 1, TaskCalls.toAnnounce(1)});
         assertThat(callSet(replica, 3, "grant", grant)).isInstanceOf(Status.class);
     }
 
