@@ -14,7 +14,7 @@ from proxy import Proxy
 
 import muster
 import muster.worker
-from muster._renewals import send_together
+from muster._leases.renewals import send_together
 
 
 class Doorway(Proxy):
@@ -142,7 +142,7 @@ def test_an_asynchronous_worker_goes_on_renewing(run, client, door, monkeypatch)
             door.die()
             await worker.tasks("t", 1).run(body)
 
-    monkeypatch.setattr("muster._renewals.send_together", send_and_note)
+    monkeypatch.setattr("muster._leases.renewals.send_together", send_and_note)
     accepted, lapsed = [], []
     asyncio.run(main())
     assert lapsed == [0]

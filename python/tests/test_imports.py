@@ -30,17 +30,17 @@ def test_no_modules_import_each_other():
     assert order.index("muster._errors") < order.index("muster._client")
 
 
-def package_of(module):
-    return ".".join(MODULES[module].parent.relative_to(SOURCES).parts)
+def part_of(module):
+    return ".".join(module.split(".")[:2])
 
 
 def test_no_packages_import_each_other():
-    """The top package's modules that import no others, such as its errors, count as lying below all the packages."""
-    imports = {module: set(imports_of(path)) for module, path in MODULES.items()}
-    shared = {module for module, used in imports.items() if not used and package_of(module) == "muster"}
-    packages = {package_of(module): set() for module in MODULES}
-    del imports["muster"]  # It only exports, and lies above them all.
-    for module, used in imports.items():
-        packages[package_of(module)] |= {package_of(other) for other in used - shared} - {package_of(module)}
-    order = list(graphlib.TopologicalSorter(packages).static_order())
-    assert order.index("muster._wire") < order.index("muster._engine") < order.index("muster")
+    """Each of the top package's own modules counts as a package, since handles lie below tasks and clients above."""
+    parts = {part_of(module): set() for module in MODULES}
+    for module, path in MODULES.items():
+        parts[part_of(module)] |= set(map(part_of, imports_of(path))) - {part_of(module)}
+    list(graphlib.TopologicalSorter(parts).static_order())
+    below = {"muster._errors", "muster._typing", "muster._followed_file"}
+    for layer in "muster._wire", "muster._engine", "muster._net":
+        assert parts[layer] <= below, layer
+        below.add(layer)

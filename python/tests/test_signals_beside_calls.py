@@ -12,6 +12,7 @@ import pytest
 import muster
 
 PACKAGE = os.path.dirname(muster.__file__)
+ABOVE_DRIVER = [PACKAGE, *(os.path.join(PACKAGE, folder) for folder in ("_tasks", "_leases"))]
 KINDS = [muster.Client, muster.AsyncClient]
 
 
@@ -34,8 +35,8 @@ class Signals:
     def _on_event(self, frame, event, _):
         if event != "call" or frame.f_code.co_flags & (CO_COROUTINE | CO_GENERATOR):
             return
-        is_ours = os.path.dirname(frame.f_code.co_filename) in (PACKAGE, os.path.join(PACKAGE, "_engine"))
-        if is_ours and os.path.dirname(frame.f_back.f_code.co_filename) == PACKAGE and next(self._countdown) == 0:
+        is_ours = os.path.dirname(frame.f_code.co_filename) in (*ABOVE_DRIVER, os.path.join(PACKAGE, "_engine"))
+        if is_ours and os.path.dirname(frame.f_back.f_code.co_filename) in ABOVE_DRIVER and next(self._countdown) == 0:
             self.has_raised = True
             raise KeyboardInterrupt
 
@@ -93,8 +94,8 @@ def test_tasks_are_no_longer_renewed_if_a_signal_cuts_the_end_of_their_loop_shor
 
     with muster.Client(namespace=run) as worker:
         with monkeypatch.context() as patch:
-            patch.setattr("muster._task_loop.Loop.close", interrupt)
-            patch.setattr("muster._task_loop.Loop.enter", interrupt)
+            patch.setattr("muster._tasks.loop.Loop.close", interrupt)
+            patch.setattr("muster._tasks.loop.Loop.enter", interrupt)
             with pytest.raises(KeyboardInterrupt):
                 worker.tasks("left", 1, lease=1, duplicates=False).run(print)
         client.with_deadline(60).tasks("left", 1, duplicates=False).run(lambda _: None)

@@ -92,7 +92,7 @@ import ctypes, sys
 import muster
 
 def hold_up(frame, event, _):
-    if event == "call" and frame.f_code.co_name == "add" and frame.f_globals["__name__"] == "muster._standby":
+    if event == "call" and frame.f_code.co_name == "add" and frame.f_globals["__name__"] == "muster._leases.standby":
         sys.setprofile(None)
         print("held up")
         ctypes.PyDLL(None).sleep(15)  # As another thread may, just before the standby is told.
@@ -108,7 +108,7 @@ with lock.hold():
 ADOPTER = """
 import ctypes, multiprocessing, os, pathlib, signal, sys, time
 import muster
-from muster._standby import _standby, await_standby
+from muster._leases.standby import _standby, await_standby
 ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
 lock = muster.Client(namespace=sys.argv[1]).semaphore(str(os.getpid()))
 lock.init(1)
@@ -201,7 +201,7 @@ print("no child is left")
 def test_reaping_outlasts_a_lack_of_descriptors():
     program = """
 import os, resource
-from muster._reaping import reap_standbys
+from muster._leases.reaping import reap_standbys
 child = os.fork() or os._exit(0)
 os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
 resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
@@ -252,7 +252,7 @@ with contextlib.suppress(ChildProcessError):
 def lease_outlasts(killing, run, client):
     """The holder's own thread is kept from renewing, and so from starting another standby, even during the killing."""
     program = f"""{ADOPTER}
-from muster._renewals import LeaseKeeper
+from muster._leases.renewals import LeaseKeeper
 libc = ctypes.PyDLL(None)
 
 def only_child(parent=None, but=None):
@@ -292,10 +292,12 @@ def test_a_lease_outlasts_a_standby_that_is_killed_with_its_understudy(run, clie
 
 
 def test_an_understudy_has_the_live_messages_after_its_notes_are_begun_again(tmp_path):
-    successor = "import sys, muster._understudy as u; print(*u.inherited_messages(), file=open(sys.argv[1], 'w'))"
+    successor = (
+        "import sys, muster._leases.understudy as u; print(*u.inherited_messages(), file=open(sys.argv[1], 'w'))"
+    )
     program = f"""
 import pickle, sys
-from muster import _understudy
+from muster._leases import understudy as _understudy
 live = ["first"]
 understudy = _understudy.Understudy([sys.executable, "-c", {successor!r}, sys.argv[1]], lambda: live)
 live = ["kept"]
@@ -378,7 +380,7 @@ def test_a_standby_starts_under_gevent_though_its_shell_has_already_ended():
 import gevent.monkey
 gevent.monkey.patch_all()
 import ctypes, signal, sys
-from muster._standby import Terms, _Message, _standby
+from muster._leases.standby import Terms, _Message, _standby
 
 def dawdle(frame, event, function):
     if event == "c_return" and function.__name__ == "posix_spawn":

@@ -13,10 +13,10 @@ from conftest import eventually
 from proxy import Proxy
 
 import muster
-from muster import _renewals
 from muster._engine.request import Options
-from muster._task_history import Trail
-from muster._task_worker import Terms, Worker, operation
+from muster._leases import renewals as _renewals
+from muster._tasks.history import Trail
+from muster._tasks.worker import Terms, Worker, operation
 
 
 class SlowProxy(Proxy):

@@ -13,8 +13,8 @@ from conftest import fails_with, output_of, python
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
 from muster._engine.request import Options
-from muster._task_history import Trail
-from muster._task_worker import Terms, Worker
+from muster._tasks.history import Trail
+from muster._tasks.worker import Terms, Worker
 
 SHOWS_THE_FORM = r"(?s)for task in client\.tasks.*with task:"
 

@@ -9,7 +9,7 @@ from conftest import eventually, fails_with, output_of, python
 
 import muster
 from muster import DidNotHappenError, Status
-from muster._task_worker import Worker
+from muster._tasks.worker import Worker
 
 # Its attempts differ from every other's in their values, their keys and their objects.
 STUCK_WORKER = """
@@ -56,7 +56,7 @@ def test_only_with_overlap_does_a_task_begin_before_the_last_ones_sums_are_made(
 
 
 def test_an_upload_begins_again_when_its_connection_ends_between_two_parts(run, client, proxy, monkeypatch):
-    monkeypatch.setattr("muster._task_worker._PART_BYTES", 1)
+    monkeypatch.setattr("muster._tasks.worker._PART_BYTES", 1)
     wait, methods = Worker._wait, []
 
     def cut_before_the_second_part(worker, method, *arguments):

@@ -7,17 +7,16 @@ with muster.Client("10.0.0.1:7400,10.0.0.2:7400") as client:
 """
 
 from . import _import_witness  # noqa: F401  # First, so that it sees the others.
-from . import _reaping as _reaping  # A process may adopt standbys though it holds no lease itself.
 from ._chain import Chain
 from ._client import AsyncClient, Client
 from ._errors import ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._handle import Asyncio, Blocking, Chained, Pending
 from ._leased import Delivery
+from ._leases import reaping as _reaping  # noqa: F401  # A process may adopt standbys though it holds no lease itself.
 from ._namespaces import Namespace, NamespaceLimits, Namespaces
 from ._objects import Allreduce, Barrier, Counter, Latch, Map, Object, Page, Queue, Semaphore, Value
 from ._release import RELEASE as __version__  # noqa: F401
-from ._task import Task
-from ._tasks import Tasks
+from ._tasks import Task, Tasks
 from ._typing import TYPE_CHECKING
 from ._wire.vectors import Sparse, SparseArray
 

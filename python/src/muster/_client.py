@@ -17,8 +17,8 @@ from ._handle import Asyncio, Blocking, Form, Handle, checked_deadline, millis, 
 from ._namespaces import Namespace, Namespaces
 from ._objects import Objects
 from ._session import Session
-from ._task_worker import Terms
 from ._tasks import Tasks
+from ._tasks.worker import Terms
 from ._typing import TYPE_CHECKING, Literal, cast
 from ._wire import frames, primitives
 

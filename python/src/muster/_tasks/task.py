@@ -5,12 +5,12 @@ from __future__ import annotations
 import os
 from collections.abc import Generator, Mapping
 
-from ._engine.effect import may_wait
-from ._engine.request import Request
-from ._handle import given
-from ._objects import Merge
-from ._task_worker import MAX_WRITES, operation
-from ._typing import TYPE_CHECKING, Any, Literal, Protocol
+from .._engine.effect import may_wait
+from .._engine.request import Request
+from .._handle import given
+from .._objects import Merge
+from .._typing import TYPE_CHECKING, Any, Literal, Protocol
+from .worker import MAX_WRITES, operation
 
 if TYPE_CHECKING:
     from typing import NoReturn

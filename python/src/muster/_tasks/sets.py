@@ -5,20 +5,20 @@ from __future__ import annotations
 import os
 from collections.abc import AsyncIterator, Coroutine, Generator, Iterator
 
-from ._engine.request import Request
-from ._handle import Asyncio, Blocking, Form, Handle, given, remote
-from ._objects import Map, SharedObject
-from ._task import Task as Task
-from ._task_history import Trail
-from ._task_loop import Loop, require_done
-from ._task_worker import Terms, Worker
-from ._typing import TYPE_CHECKING, Any, Callable, cast
-from ._wire.primitives import MAX_NAME_BYTES
+from .._engine.request import Request
+from .._handle import Asyncio, Blocking, Form, Handle, given, remote
+from .._objects import Map, SharedObject
+from .._typing import TYPE_CHECKING, Any, Callable, cast
+from .._wire.primitives import MAX_NAME_BYTES
+from .history import Trail
+from .loop import Loop, require_done
+from .task import Task
+from .worker import Terms, Worker
 
 if TYPE_CHECKING:
     from typing import overload
 
-    from ._session import Session
+    from .._session import Session
 
 
 class Tasks(SharedObject[Form]):

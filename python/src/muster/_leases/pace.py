@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from ._engine.request import Request
-from ._errors import Status
-from ._typing import Any
+from .._engine.request import Request
+from .._errors import Status
+from .._typing import Any
 
 _RENEWALS_PER_LEASE = 3
 _LATE_SPACING = 1.0

@@ -1,4 +1,4 @@
-"""The program of the process that `_standby` starts."""
+"""The program of the process that `standby` starts."""
 
 from __future__ import annotations
 
@@ -11,16 +11,16 @@ import threading
 import time
 from contextlib import suppress
 
-from ._engine.engine import Engine
-from ._engine.request import Options, Request
-from ._errors import Status
-from ._net.blocking import BlockingDriver
-from ._pace import Pace
-from ._reaping import take_standbys_name
-from ._renewals import send_together
-from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, SECONDS_BETWEEN_STARTS, shared_clock, standby_command
-from ._typing import Any
-from ._understudy import Understudy, inherited_messages
+from .._engine.engine import Engine
+from .._engine.request import Options, Request
+from .._errors import Status
+from .._net.blocking import BlockingDriver
+from .._typing import Any
+from .pace import Pace
+from .reaping import take_standbys_name
+from .renewals import send_together
+from .standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, SECONDS_BETWEEN_STARTS, shared_clock, standby_command
+from .understudy import Understudy, inherited_messages
 
 _TICK = 0.1
 #: By then its holder may start another.

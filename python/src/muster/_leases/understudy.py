@@ -9,8 +9,8 @@ import threading
 from collections.abc import Iterator
 from contextlib import suppress
 
-from ._reaping import PROCESS_NAME
-from ._typing import TYPE_CHECKING, Any, Callable
+from .._typing import TYPE_CHECKING, Any, Callable
+from .reaping import PROCESS_NAME
 
 if TYPE_CHECKING:
     from typing import IO

@@ -12,17 +12,17 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, suppre
 from functools import partial
 from time import monotonic
 
-from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, Lease, LeaseName
-from ._engine.request import Options, Request
-from ._errors import MusterError, Status
-from ._leased import Delivery
-from ._pace import Pace, is_unanswered
-from ._standby import Cover, await_standby
-from ._typing import TYPE_CHECKING, Any, Callable, Protocol
-from ._wire import frames
+from .._engine.leases import RENEW_EVERY, RENEWAL_TICK, Lease, LeaseName
+from .._engine.request import Options, Request
+from .._errors import MusterError, Status
+from .._leased import Delivery
+from .._typing import TYPE_CHECKING, Any, Callable, Protocol
+from .._wire import frames
+from .pace import Pace, is_unanswered
+from .standby import Cover, await_standby
 
 if TYPE_CHECKING:
-    from ._net.driver import Driver
+    from .._net.driver import Driver
 
     Spare = Callable[[Driver], AbstractContextManager[Driver]]
 

@@ -18,15 +18,15 @@ from itertools import count
 from time import CLOCK_MONOTONIC, clock_gettime, monotonic
 from weakref import ref
 
-from ._engine.settings import numpy_finder
-from ._engine.timing import NEVER
-from ._followed_file import Followed
-from ._net.interrupts import is_from_system
-from ._reaping import reap_standbys
-from ._typing import TYPE_CHECKING, Any, Callable, NamedTuple
+from .._engine.settings import numpy_finder
+from .._engine.timing import NEVER
+from .._followed_file import Followed
+from .._net.interrupts import is_from_system
+from .._typing import TYPE_CHECKING, Any, Callable, NamedTuple
+from .reaping import reap_standbys
 
 if TYPE_CHECKING:
-    from ._net.driver import Driver
+    from .._net.driver import Driver
 
 MOST_MESSAGE_BYTES = 1 << 20
 #: The standby's descriptors. It ends when the lifeline does.
@@ -37,7 +37,7 @@ _IGNORING_SIGNALS = "trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU"
 _IN_BACKGROUND = f'{_IGNORING_SIGNALS}; exec {INBOX}<&0 {LIFELINE}<&1; "$@" </dev/null >/dev/null 2>&1 &'
 _PROGRAM = """import sys
 sys.path[:] = *filter(None, sys.path), sys.argv[1]
-from muster._standby_process import serve
+from muster._leases.standby_process import serve
 serve()"""
 SECONDS_BETWEEN_STARTS = 3.0
 #: A `timeval`, for a standby that has stopped reading.
@@ -111,7 +111,7 @@ class Cover:
         if now >= self._settings_at + _SETTINGS_LIFE:
             tls = None
             if own.tls is not None:
-                from ._net.tls import for_standby
+                from .._net.tls import for_standby
 
                 if (tls := for_standby(own.tls)) is None:
                     return b""
@@ -243,7 +243,7 @@ class _Standby:
 
 
 def standby_command(holder: int) -> list[str]:
-    sources = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+    sources = os.path.abspath(os.path.join(__file__, os.pardir, os.pardir, os.pardir))
     return [sys.executable, "-S", "-c", _PROGRAM, sources, str(holder)]
 
 

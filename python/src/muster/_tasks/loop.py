@@ -7,14 +7,14 @@ import threading
 from collections.abc import Generator
 from contextlib import suppress
 
-from ._engine.request import Request
-from ._errors import DidNotHappenError, MisuseError, MusterError, Status
-from ._task import FORM, Task
-from ._task_worker import Worker
-from ._typing import TYPE_CHECKING, Any, TypeVar, cast
+from .._engine.request import Request
+from .._errors import DidNotHappenError, MisuseError, MusterError, Status
+from .._typing import TYPE_CHECKING, Any, TypeVar, cast
+from .task import FORM, Task
+from .worker import Worker
 
 if TYPE_CHECKING:
-    from ._session import Session
+    from .._session import Session
 
 T = TypeVar("T")
 

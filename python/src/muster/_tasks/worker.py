@@ -8,14 +8,14 @@ from collections.abc import Generator
 from contextlib import suppress
 from io import BytesIO
 
-from ._engine.effect import effect_of
-from ._engine.keys import TASKS_DONE, TASKS_FAILED, digest_of
-from ._engine.request import Kind, Options, Request
-from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status, without_secrets
-from ._pace import Pace
-from ._task_history import Trail
-from ._typing import Any, Callable, NamedTuple
-from ._wire import frames
+from .._engine.effect import effect_of
+from .._engine.keys import TASKS_DONE, TASKS_FAILED, digest_of
+from .._engine.request import Kind, Options, Request
+from .._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status, without_secrets
+from .._leases.pace import Pace
+from .._typing import Any, Callable, NamedTuple
+from .._wire import frames
+from .history import Trail
 
 MAX_WRITES = 1 << 16
 #: A larger attempt is sent in parts of this size, or of one write.

@@ -1,0 +1,1 @@
+"""Keeps leases alive while their holders compute: from a thread, and from a standby process."""

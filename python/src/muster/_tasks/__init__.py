@@ -1,0 +1,6 @@
+"""Sets of tasks, and the loop in which a worker claims, does and finishes them."""
+
+from .sets import Tasks
+from .task import Task
+
+__all__ = ["Task", "Tasks"]
