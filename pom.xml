@@ -101,7 +101,7 @@
           <version>3.12.0</version>
           <configuration>
             <jarOutputDirectory>${project.build.directory}/maven</jarOutputDirectory>
-            <excludePackageNames>io.muster.client.engine:io.muster.client.net:io.muster.protocol.net</excludePackageNames>
+            <excludePackageNames>io.muster.client.engine:io.muster.client.engine.*:io.muster.client.net:io.muster.protocol.net</excludePackageNames>
             <detectOfflineLinks>false</detectOfflineLinks>
             <doclint>none</doclint>
           </configuration>

@@ -5,7 +5,7 @@
 A named worker's rerun gets its first run's results, but no record can give it a lease again. Release 0.6.0 refused `acquire` for that reason, and
 modelled `receive`. It recorded the confirm, recorded a release once the run went on, gave a step's key a new name after each release, and let a
 checkpoint with no room pass a release unrecorded. Each part mended a fault of the one before. Eight of the README's known issues were left,
-and three of those were reproduced as an item that was counted twice, or never, with no error.
+and among them an item could be counted twice, or never, with no error.
 
 ## Options
 

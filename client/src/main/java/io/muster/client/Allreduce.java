@@ -1,8 +1,8 @@
 package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
-import io.muster.client.engine.Request;
-import io.muster.client.engine.Request.Kind;
+import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.calls.Request.Kind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.muster.client;
 
-import io.muster.client.engine.CallOptions;
-import io.muster.client.engine.ChainBuilder;
 import io.muster.client.engine.Engine;
-import io.muster.client.engine.Request;
+import io.muster.client.engine.calls.CallOptions;
+import io.muster.client.engine.calls.ChainBuilder;
+import io.muster.client.engine.calls.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,7 +1,7 @@
 package io.muster.client;
 
-import io.muster.client.engine.CallOptions;
-import io.muster.client.engine.Request;
+import io.muster.client.engine.calls.CallOptions;
+import io.muster.client.engine.calls.Request;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package io.muster.client;
 
-import io.muster.client.engine.CallOptions;
-import io.muster.client.engine.ChainBuilder;
 import io.muster.client.engine.Engine;
-import io.muster.client.engine.Environment;
-import io.muster.client.engine.GivenAddresses;
-import io.muster.client.engine.Request;
-import io.muster.client.engine.Request.Kind;
-import io.muster.client.engine.Settings;
+import io.muster.client.engine.calls.CallOptions;
+import io.muster.client.engine.calls.ChainBuilder;
+import io.muster.client.engine.calls.Environment;
+import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.calls.Request.Kind;
+import io.muster.client.engine.transport.GivenAddresses;
+import io.muster.client.engine.transport.Settings;
 import io.muster.client.net.SocketEnvironment;
 import io.muster.protocol.net.Tls;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.muster.client;
 
-import io.muster.client.engine.Request.Kind;
+import io.muster.client.engine.calls.Request.Kind;
 import io.muster.protocol.Secrets;
 import java.time.Duration;
 import java.util.List;

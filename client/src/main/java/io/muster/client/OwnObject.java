@@ -1,6 +1,6 @@
 package io.muster.client;
 
-import io.muster.client.engine.Request.Kind;
+import io.muster.client.engine.calls.Request.Kind;
 import io.muster.client.types.Contract;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

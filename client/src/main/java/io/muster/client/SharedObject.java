@@ -1,6 +1,6 @@
 package io.muster.client;
 
-import io.muster.client.engine.Request.Kind;
+import io.muster.client.engine.calls.Request.Kind;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

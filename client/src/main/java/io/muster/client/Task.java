@@ -1,8 +1,8 @@
 package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
-import io.muster.client.engine.Operations;
-import io.muster.client.engine.TaskWrite;
+import io.muster.client.engine.calls.Operations;
+import io.muster.client.engine.calls.TaskWrite;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
 import io.muster.protocol.TaskCalls;

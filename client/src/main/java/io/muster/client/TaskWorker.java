@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.muster.client.engine.Request;
-import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.TaskHistory;
-import io.muster.client.engine.TaskWrite;
+import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.calls.Request.Kind;
+import io.muster.client.engine.calls.TaskWrite;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Secrets;
 import io.muster.protocol.Status;

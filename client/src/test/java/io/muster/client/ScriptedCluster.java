@@ -3,9 +3,9 @@ package io.muster.client;
 import static io.muster.client.ScriptedCluster.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.client.engine.Environment;
-import io.muster.client.engine.Link;
-import io.muster.client.engine.Suspects;
+import io.muster.client.engine.calls.Environment;
+import io.muster.client.engine.calls.Link;
+import io.muster.client.engine.calls.Suspects;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.muster.client.engine.Operations;
+import io.muster.client.engine.calls.Operations;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Role;
 import io.muster.node.wire.CallSection;

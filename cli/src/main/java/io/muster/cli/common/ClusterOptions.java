@@ -2,7 +2,7 @@ package io.muster.cli.common;
 
 import io.muster.client.Credentials;
 import io.muster.client.Muster;
-import io.muster.client.engine.GivenAddresses;
+import io.muster.client.engine.transport.GivenAddresses;
 import io.muster.server.net.Address;
 import io.muster.server.security.CredentialsFolder;
 import java.nio.file.Path;

@@ -1,5 +1,10 @@
 package io.muster.client.engine;
 
+import io.muster.client.engine.calls.Call;
+import io.muster.client.engine.calls.Handler;
+import io.muster.client.engine.calls.OpenRequests;
+import io.muster.client.engine.calls.Request;
+
 /** A request to delete a barrier at which this client has given up anonymous arrivals. Its success lets waits in again. */
 final class BarrierDeletion extends Handler {
     private final String barrier;
@@ -16,7 +21,7 @@ final class BarrierDeletion extends Handler {
     }
 
     @Override
-    void begin(long now) {
+    public void begin(long now) {
         arrivals.endWaitsAt(barrier, sending, now);
     }
 
@@ -32,7 +37,7 @@ final class BarrierDeletion extends Handler {
     }
 
     @Override
-    boolean abandon(long now) {
+    public boolean abandon(long now) {
         arrivals.cancel(barrier, sending);
         calls.remove(call);
         return call.mayHaveHappened();

@@ -1,14 +1,30 @@
 package io.muster.client.engine;
 
-import static io.muster.client.engine.Time.MILLIS;
-import static io.muster.client.engine.Time.NEVER;
-import static io.muster.client.engine.Time.SECONDS;
+import static io.muster.client.engine.calls.Time.MILLIS;
+import static io.muster.client.engine.calls.Time.NEVER;
+import static io.muster.client.engine.calls.Time.SECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.MusterException;
 import io.muster.client.OutcomeUnknownException;
-import io.muster.client.engine.Request.Kind;
+import io.muster.client.engine.calls.CallBody;
+import io.muster.client.engine.calls.CallOptions;
+import io.muster.client.engine.calls.Calls;
+import io.muster.client.engine.calls.EncodedOperation;
+import io.muster.client.engine.calls.Environment;
+import io.muster.client.engine.calls.OpenRequests;
+import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.calls.Request.Kind;
+import io.muster.client.engine.calls.Result;
+import io.muster.client.engine.leases.OwedCalls;
+import io.muster.client.engine.leases.OwnLeases;
+import io.muster.client.engine.named.NamedClient;
+import io.muster.client.engine.transport.Channel;
+import io.muster.client.engine.transport.ClientEvents;
+import io.muster.client.engine.transport.ClientTransport;
+import io.muster.client.engine.transport.LearnedCluster;
+import io.muster.client.engine.transport.Settings;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.protocol.eras.SeenEras;

@@ -1,5 +1,10 @@
 package io.muster.client.engine;
 
+import io.muster.client.engine.calls.Call;
+import io.muster.client.engine.calls.Calls;
+import io.muster.client.engine.calls.EncodedOperation;
+import io.muster.client.engine.calls.MethodEffect;
+import io.muster.client.engine.calls.Result;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -1,6 +1,14 @@
 package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
+import io.muster.client.engine.calls.Chain;
+import io.muster.client.engine.calls.EncodedOperation;
+import io.muster.client.engine.calls.Handler;
+import io.muster.client.engine.calls.MethodEffect;
+import io.muster.client.engine.calls.OpenRequests;
+import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.leases.LeaseTerms;
+import io.muster.client.engine.named.NamedClient;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;

@@ -1,5 +1,7 @@
 package io.muster.client.engine;
 
+import io.muster.client.engine.calls.Environment;
+import io.muster.client.engine.calls.Time;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

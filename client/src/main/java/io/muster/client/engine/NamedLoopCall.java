@@ -1,5 +1,8 @@
 package io.muster.client.engine;
 
+import io.muster.client.engine.calls.OpenRequests;
+import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.calls.Result;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 

@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.client.engine.calls.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,13 @@
 package io.muster.client.engine;
 
+import io.muster.client.engine.calls.Call;
+import io.muster.client.engine.calls.EncodedOperation;
+import io.muster.client.engine.calls.Handler;
+import io.muster.client.engine.calls.MethodEffect;
+import io.muster.client.engine.calls.OpenRequests;
+import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.calls.Result;
+import io.muster.client.engine.leases.OwnLeases;
 import io.muster.protocol.Status;
 
 /** A request that is one call, under a generated id or unrecorded. */
@@ -14,7 +22,7 @@ class UnnamedCall extends Handler implements Call.Listener {
     }
 
     @Override
-    void begin(long now) {
+    public void begin(long now) {
         arrivals.check(request.body.current());
         call.waits = request.kind.waits();
         call.waitLimitAt = request.waitLimitAt;
@@ -38,7 +46,7 @@ class UnnamedCall extends Handler implements Call.Listener {
     }
 
     @Override
-    boolean abandon(long now) {
+    public boolean abandon(long now) {
         boolean mayHaveHappened = call.mayHaveHappened();
         MethodEffect effect = call.body.current().effect;
         call.body.giveBack();

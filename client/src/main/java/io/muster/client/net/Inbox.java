@@ -1,6 +1,6 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.SplicedBytes;
+import io.muster.client.engine.calls.SplicedBytes;
 
 /** Where callers leave a link's frames. It has a lock of its own, so that they never wait for a system call. */
 final class Inbox {

@@ -1,6 +1,6 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.SplicedBytes;
+import io.muster.client.engine.calls.SplicedBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;

@@ -1,7 +1,7 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.Link;
-import io.muster.client.engine.SplicedBytes;
+import io.muster.client.engine.calls.Link;
+import io.muster.client.engine.calls.SplicedBytes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;

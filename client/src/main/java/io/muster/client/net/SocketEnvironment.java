@@ -1,9 +1,9 @@
 package io.muster.client.net;
 
 import io.muster.client.MusterException;
-import io.muster.client.engine.Environment;
-import io.muster.client.engine.Link;
-import io.muster.client.engine.Suspects;
+import io.muster.client.engine.calls.Environment;
+import io.muster.client.engine.calls.Link;
+import io.muster.client.engine.calls.Suspects;
 import io.muster.protocol.net.HostResolver;
 import io.muster.protocol.net.Tls;
 import java.security.SecureRandom;

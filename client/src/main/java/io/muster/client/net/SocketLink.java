@@ -1,8 +1,8 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.LentArrayChangedException;
-import io.muster.client.engine.Link;
-import io.muster.client.engine.SplicedBytes;
+import io.muster.client.engine.calls.LentArrayChangedException;
+import io.muster.client.engine.calls.Link;
+import io.muster.client.engine.calls.SplicedBytes;
 import io.muster.protocol.net.HostResolver;
 import io.muster.protocol.net.Tls;
 import java.io.EOFException;

@@ -1,6 +1,6 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.SplicedBytes;
+import io.muster.client.engine.calls.SplicedBytes;
 import io.muster.protocol.net.Tls;
 import java.io.IOException;
 import java.nio.ByteBuffer;

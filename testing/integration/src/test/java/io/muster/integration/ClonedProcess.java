@@ -2,8 +2,8 @@ package io.muster.integration;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.muster.client.engine.Environment;
-import io.muster.client.engine.Link;
+import io.muster.client.engine.calls.Environment;
+import io.muster.client.engine.calls.Link;
 import io.muster.client.net.SocketEnvironment;
 import io.muster.protocol.TurnCalls;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.muster.integration;
 
-import io.muster.client.engine.Environment;
-import io.muster.client.engine.Link;
+import io.muster.client.engine.calls.Environment;
+import io.muster.client.engine.calls.Link;
 import io.muster.client.net.SocketEnvironment;
 import io.muster.protocol.Frames;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.muster.simulation.cluster;
 
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
-import io.muster.client.engine.Link;
+import io.muster.client.engine.calls.Link;
 import io.muster.node.bulk.BulkLimits;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;

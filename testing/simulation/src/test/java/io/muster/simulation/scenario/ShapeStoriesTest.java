@@ -6,7 +6,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.client.engine.Operations;
+import io.muster.client.engine.calls.Operations;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;

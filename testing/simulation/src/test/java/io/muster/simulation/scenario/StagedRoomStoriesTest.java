@@ -11,7 +11,7 @@ import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.client.Task;
-import io.muster.client.engine.Operations;
+import io.muster.client.engine.calls.Operations;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;

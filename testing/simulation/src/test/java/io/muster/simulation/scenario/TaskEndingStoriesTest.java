@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Task;
-import io.muster.client.engine.Operations;
+import io.muster.client.engine.calls.Operations;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.simulation.cluster.Answer;

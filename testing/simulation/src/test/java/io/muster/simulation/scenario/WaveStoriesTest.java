@@ -6,7 +6,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Namespace;
-import io.muster.client.engine.Operations;
+import io.muster.client.engine.calls.Operations;
 import io.muster.node.Node;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;

@@ -2,7 +2,7 @@ package io.muster.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.client.engine.Operations;
+import io.muster.client.engine.calls.Operations;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;

@@ -1,0 +1,47 @@
+package io.muster.client.engine.named;
+
+import io.muster.client.engine.calls.Request;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * The numbered requests that a timeout or an interrupt has parted from their callers, without giving them up. A caller who
+ * repeated one would make it a second time, under the next number.
+ */
+final class UnreadCalls {
+    /** With more than these, every numbered request is refused, so that no more can come. */
+    private static final int MOST_COMPARED = 1024;
+
+    private final Set<Request<?>> requests = new LinkedHashSet<>(0);
+
+    void add(Request<?> request) {
+        if (isUnread(request)) {
+            requests.add(request);
+        }
+    }
+
+    /** Throws if the request may be meant as the repeat of one, or is a checkpoint, whose state may lack its outcome. */
+    void check(Request<?> request) {
+        if (requests.isEmpty()) {
+            return;
+        }
+        requests.removeIf(earlier -> !isUnread(earlier));
+        for (Request<?> earlier : requests) {
+            if (request.kind == Request.Kind.CHECKPOINT
+                    || requests.size() > MOST_COMPARED
+                    || earlier.body.equals(request.body)) {
+                throw new IllegalStateException(request.describe() + " cannot follow " + earlier.describe()
+                        + ", which a timeout or an interrupt did not stop, and which might then run twice: read that call's future, "
+                        + "or resume. To limit a call's time, use withDeadline");
+            }
+        }
+    }
+
+    void clear() {
+        requests.clear();
+    }
+
+    private static boolean isUnread(Request<?> request) {
+        return request.holdsNumber && !request.isRead;
+    }
+}

@@ -1,0 +1,40 @@
+package io.muster.client.engine.transport;
+
+import io.muster.client.engine.calls.GeneratedId;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's first frame.
+ *
+ * @param sender the node's own address, if it gave that
+ */
+record Welcome(
+        String clusterId,
+        GeneratedId id,
+        long clusterTime,
+        List<String> nodes,
+        @Nullable String sender) {
+    static Welcome read(ByteReader in) {
+        long version = in.varint();
+        if (version != Frames.VERSION) {
+            throw new MalformedException("version " + version + ", not " + Frames.VERSION);
+        }
+        String clusterId = in.text();
+        GeneratedId id = new GeneratedId(in.i64(), in.i64());
+        long clusterTime = in.varint();
+        return new Welcome(clusterId, id, clusterTime, readNodes(in), in.hasMore() ? in.text() : null);
+    }
+
+    static List<String> readNodes(ByteReader in) {
+        List<String> nodes = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            nodes.add(in.text());
+        }
+        return nodes;
+    }
+}
