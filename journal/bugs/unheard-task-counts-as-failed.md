@@ -21,6 +21,7 @@ A reply can be lost or late, a worker can die while its `finish` claims the next
 
 - if the task has another lease, lapsed or not. So only its first holder can die uncounted, and ten attempts mean at most eleven deaths.
 - if the set allows fewer than ten attempts. Whoever asks for one attempt does not want a second crash, and pays a call for each task.
+  One Python worker did empty tasks in 7.0 to 7.8 ms each with it and 5.1 to 5.7 ms without (three runs of 500 after a warm-up, on three cores of a busy machine).
 
 Marking only tasks with a lapsed lease was the first idea. Idle workers duplicate a late task long before its lease lapses, so several would have died uncounted.
 

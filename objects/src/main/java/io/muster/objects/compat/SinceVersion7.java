@@ -20,4 +20,9 @@ public interface SinceVersion7 {
     default boolean blamesOnlyAnnouncedTasks() {
         return isSinceVersion7();
     }
+
+    /** Before, a full node refused a worker's report of a failed attempt, whose lease then lapsed as if the worker had died. */
+    default boolean recordsFailuresWhenFull() {
+        return isSinceVersion7();
+    }
 }

@@ -6,6 +6,7 @@ import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 import static java.util.Map.entry;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
@@ -70,6 +71,15 @@ public final class TaskSet implements LiveObject {
     @Override
     public ObjectType type() {
         return TYPE;
+    }
+
+    /** If one of these were refused, its lease would lapse, and the set would take a live worker for dead. */
+    public static boolean passesFullNodes(String method, LogRules rules) {
+        return switch (method) {
+            case "renew", "release" -> rules.keepsTaskLeasesWhenOverfull();
+            case "fail" -> rules.recordsFailuresWhenFull();
+            default -> false;
+        };
     }
 
     /** The batches that their own nodes seem to have left unfinished. */
@@ -207,6 +217,9 @@ public final class TaskSet implements LiveObject {
         boolean isTraced = fails && call.rules().reopensSets() && arguments.hasMore();
         byte[] traceback = isTraced ? arguments.bytes("TRACEBACK") : new byte[0];
         arguments.end();
+        if (call.rules().recordsFailuresWhenFull() && call.freeBytes() < 2L * traceback.length) {
+            traceback = new byte[0];
+        }
         if (held != null && call.rules().reopensSets()) {
             set.requireLive(set.count); // So that the running body hears of it.
         }

@@ -220,10 +220,7 @@ public final class Dispatcher {
                 && host.rules().releasesOnFullNodes()) {
             return semaphore.wouldRelease(argumentsOf(call)) ? Purpose.UNCHECKED : Purpose.FREEING;
         }
-        if (found != null
-                && found.live instanceof TaskSet
-                && (method.name().equals("renew") || method.name().equals("release"))
-                && host.rules().keepsTaskLeasesWhenOverfull()) {
+        if (found != null && found.live instanceof TaskSet && TaskSet.passesFullNodes(method.name(), host.rules())) {
             return Purpose.FREEING;
         }
         boolean claimsForDelete = method.deletes() && host.rules().keepsRoomForClaimsOfDeletes();

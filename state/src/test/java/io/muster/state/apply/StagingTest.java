@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.BuiltInTypes;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
@@ -10,7 +11,9 @@ import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.state.Caller;
+import io.muster.state.GroupStates;
 import io.muster.state.Replica;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.core.Room;
@@ -268,5 +271,30 @@ class StagingTest extends StagingStory {
                 .isEqualTo(true);
         assertThat(replica.call(Caller.generated(1, 2).call("tasks", "level", "release", 7)))
                 .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.PREVIOUS, Versions.CURRENT})
+    void sinceVersion7AnOverfullNodeRecordsAFailedAttemptWithoutItsTraceback(int version) {
+        LogRules rules = LogRules.served(version);
+        Replica full =
+                new Replica(new GroupStates(BuiltInTypes.all(), 60_000).empty(0, Slots.COUNT, version)).under(rules);
+        callSet(full, 1, "grant", 3, 7, true, 1, "ada", 1000, 1, false, null);
+        full.state.allow(new Room(0, -40 << 20, -30 << 20, false)
+                .withCapacity(100 << 20)
+                .withExcess(30 << 20)
+                .under(rules));
+        full.full = true;
+
+        Object result = full.call(Caller.generated(1, 1).call("tasks", "level", "fail", 7, 0, "bad", new byte[8000]));
+        full.under(rules);
+        full.full = false;
+        if (version == Versions.PREVIOUS) {
+            assertThat(result).isEqualTo(Status.FULL);
+        } else {
+            assertThat(callSet(full, 2, "failures"))
+                    .isEqualTo(List.of(
+                            Map.of("task", 0L, "failures", 1L, "holder", "ada", "error", "bad", "traceback", "")));
+        }
     }
 }
