@@ -74,6 +74,12 @@ def classes_by_code(random, rows):
     return X, y > 1
 
 
+def codes_of_few_rows(random, rows):
+    """They matter in a tenth of the rows."""
+    X, y = codes(random, rows)
+    return X, y * (X[:, 1] > 0.9)
+
+
 def smooth(random, rows):
     X = _features(random, rows)
     return X, 10 * numpy.sin(numpy.pi * X[:, 0] * X[:, 1]) + 20 * (X[:, 2] - 0.5) ** 2 + random.normal(size=rows)

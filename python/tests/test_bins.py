@@ -9,8 +9,11 @@ import pytest
 from sklearn import ensemble, metrics
 
 import muster.sklearn
-from muster._forest import edges, survey
+from muster._forest import edges, files, survey
+from muster._forest.columns import Columns
+from muster._forest.crew import Crew
 from muster._forest.edges import Edges
+from muster._forest.files import Files
 from muster._forest.rows import Lots, Rows, part_of
 from muster._forest.summary import Summary
 from muster._forest.survey import Survey
@@ -101,6 +104,31 @@ def test_the_files_order_does_not_change_the_edges(tmp_path):
     assert first.tolist() == second.tolist()
 
 
+@pytest.mark.parametrize("is_sorted", [True, False])
+def test_a_tail_gets_its_bins_however_the_rows_lie_in_files(tmp_path, is_sorted):
+    """The target tells nothing of it, and most of it lies beyond the extremes that one file sends."""
+    random = numpy.random.default_rng(0)
+    size = random.lognormal(0, 1.3, 400_000).astype("f4")
+    table = pandas.DataFrame({"size": numpy.sort(size) if is_sorted else size, "y": random.integers(2, size=len(size))})
+    for k in range(40):
+        table[10_000 * k :][:10_000].to_parquet(tmp_path / f"{k}.parquet")
+    found = Files(Crew(None), list(map(str, tmp_path.iterdir())), Columns("y", None, has_classes=True))
+    whole = Survey.together(files.survey_of(found.summary, file) for file in found.shards)
+    (own,) = Edges.of(whole, 2, 255).usual
+    ranks = numpy.unique(len(size) - numpy.sort(size).searchsorted(own))
+    assert (ranks[1:] / ranks[:-1])[ranks[:-1] > 50].max() < 2
+
+
+def test_the_survey_of_a_wide_table_of_few_rows_is_about_as_large_as_the_table():
+    X = numpy.random.default_rng(0).random((20, 1000), numpy.float32)
+    assert sum(map(len, bytes_of(survey_of(X, numpy.arange(20) % 2, numpy.ones(20), [5, 10])))) < 4 * X.nbytes
+
+
+def test_codes_that_matter_in_few_of_the_rows_get_a_bin_each():
+    X, y = hard_tables.codes_of_few_rows(numpy.random.default_rng(0), 150_000)
+    assert {feature: len(own) for feature, own in Edges.of(survey_of(X, y), 0, 255).finer.items()} == {0: 999}
+
+
 @pytest.mark.parametrize("told_by", ["class", "target", "weight"])
 def test_a_band_that_an_even_sample_would_miss_gets_a_bin(monkeypatch, told_by):
     """As 0.001% of a table would be to the usual sample."""
@@ -128,11 +156,11 @@ def test_every_bin_is_used_whatever_the_spikes(bins, classes):
 
 @pytest.mark.parametrize("bins", [24, 100, 255])
 @pytest.mark.parametrize("zeros", [0, 50_000])
-def test_the_target_and_the_tails_leave_no_bin_with_over_five_times_its_share(bins, zeros):
+def test_the_target_and_the_tails_leave_no_bin_with_over_three_times_its_share(bins, zeros):
     values = numpy.linspace(-0.3, 0.7, 10_000)
     y = numpy.random.default_rng(0).integers(2, size=len(values) + zeros)
     (own,) = Edges.of(survey_of(numpy.pad(values, (0, zeros)), y), 2, bins).usual
-    assert numpy.bincount(own.searchsorted(values)).max() < 5 * len(values) / bins
+    assert numpy.bincount(own.searchsorted(values)).max() < 3 * len(values) / bins
 
 
 @pytest.mark.parametrize("rows", [2000, 150_000])

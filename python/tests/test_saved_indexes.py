@@ -37,6 +37,13 @@ def test_a_column_is_an_index_by_its_name_or_by_its_values_too(tmp_path, form, v
     assert model.predict(X).tolist() == model.predict_proba(X).argmax(axis=1).tolist() == y.tolist()
 
 
+@pytest.mark.parametrize("kind", [str, object, "category"])
+def test_row_numbers_of_any_type_in_a_frame_are_left_out(kind):
+    X = pandas.DataFrame({"width": [0, 1, 0, 1]}).reset_index().astype({"index": kind})
+    with pytest.warns(UserWarning, match="row numbers"):
+        assert forest().fit(X, [0, 0, 1, 1]).feature_names_in_.tolist() == ["width"]
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("growth", ["trees", "levels"])
 @pytest.mark.parametrize("kind", [RandomForestClassifier, RandomForestRegressor])

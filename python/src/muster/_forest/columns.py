@@ -57,7 +57,9 @@ def rows_of(table: Any, columns: Columns) -> tuple[tuple[str, ...], Labels | Non
 
 def row_numbers_among(table: Any, features: tuple[str, ...]) -> set[str]:
     """Judged before they become float32, in which large numbers merge."""
-    return {name for name in features if may_be_index(name) and are_row_numbers(_numbers(table, name, float, True))}
+    return {
+        name for name in features if may_be_index(name) and are_row_numbers(name, _numbers(table, name, float, True))
+    }
 
 
 def _labels(table: Any, name: str) -> tuple[Labels, Array]:

@@ -176,9 +176,27 @@ class _Feature:
         finest = unexplained(most)
         # A channel that rests on a few rows is explained by any bins that happen to set those apart.
         doubt = math.sqrt(2 * most / (size - most) / size) + numpy.sqrt(fourths) / whole
-        while count < most and (unexplained(count) - finest > may_hide + _DEVIATIONS * doubt * (not count)).any():
+        is_hidden = unexplained(0) - finest > may_hide + _DEVIATIONS * doubt
+        # Yet many bins whose rows agree are evidence, however few of the table's rows they hold.
+        agreement = self._agreement(cuts, self.even_cuts(most)) / whole
+        is_hidden |= agreement.sum(axis=0) > may_hide + _DEVIATIONS * numpy.sqrt((agreement**2).sum(axis=0))
+        while is_hidden.any() and count < most and (not count or (unexplained(count) - finest > may_hide).any()):
             count = min(most, 2 * count or MOST_BINS - 1)
         return count
+
+    def _agreement(self, cuts: Array, further: Array) -> Array:
+        """By finer bin and channel, the variation that its rows share. Only pairs count, so no row explains itself."""
+        targets, all_cuts = self._targets, numpy.union1d(cuts, further)
+        are_trials = targets.are_trials[self._rows]
+        rows, bins, bin_count = self._rows[are_trials], self._bins(all_cuts)[are_trials], len(all_cuts) + 1
+        counts = numpy.bincount(bins, minlength=bin_count)[:, None]
+        sums, squares = (targets.sums(rows, bins, bin_count, each) for each in (1.0, targets.amounts.take(rows, 1)))
+        firsts = numpy.append(0, all_cuts.searchsorted(cuts) + 1)
+        usual_means = numpy.add.reduceat(sums, firsts) / numpy.add.reduceat(counts, firsts).clip(min=1)
+        means = usual_means.repeat(numpy.diff(firsts, append=bin_count), axis=0)
+        products = (sums - counts * means) ** 2 - (squares - 2 * means * sums + counts * means**2)
+        shared: Array = products / (counts - 1).clip(min=1)
+        return shared
 
     def _by_target(self, count: int) -> list[int]:
         """The cuts of a tree on this feature alone, grown best first."""

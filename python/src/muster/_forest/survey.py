@@ -37,27 +37,41 @@ class Survey(NamedTuple):
         """Of some of the table's rows. The sample has those whose tickets hash to less than their chances."""
         chances = _chances(rows, table)
         chosen = numpy.flatnonzero(scramble(scramble(tickets)) >> 11 < chances * 2.0**53)
+        extremes = min(extremes, len(chances) + 1)  # An infinity at the end shows that no row is left out.
         lowest = negated_highest = numpy.full((table.feature_count, extremes), numpy.inf, numpy.float32)
         for start in range(0, len(chances), _ROWS_AT_ONCE):
             part = slice(start, start + _ROWS_AT_ONCE)
             columns = numpy.ascontiguousarray(rows.features[part][chances[part] > 0].T)
-            lowest, negated_highest = _least(lowest, columns), _least(negated_highest, -columns)
+            lowest, negated_highest = _least(extremes, lowest, columns), _least(extremes, negated_highest, -columns)
         return Survey(part_of(rows, chosen), chances[chosen], numpy.sort(lowest), numpy.sort(negated_highest))
 
     @staticmethod
     def together(parts: Iterable[Survey]) -> Survey:
         """The sample gets an order by its contents, so sums over it always round alike, and equal rows are adjacent."""
         samples, all_chances = [], []
-        ends: list[Array] = []
+        ends: list[_Ends] = []
         for part in parts:
             samples.append(part.sample)
             all_chances.append(part.chances)
-            if not ends:
-                ends = [numpy.full((len(part.lowest), EXTREMES), numpy.inf, numpy.float32)] * 2
-            ends = [_least(ends[0], part.lowest), _least(ends[1], part.negated_highest)]
+            own = [_Ends(end, end[:, -1:]) for end in (part.lowest, part.negated_highest)]
+            ends = list(map(_Ends.merge, ends, own)) or own
         sample, chances = joined(samples), numpy.concatenate(all_chances)
         order = numpy.lexsort([sample.weights_or_ones(), Lots.hashes_of(sample)])
-        return Survey(part_of(sample, order), chances[order], *map(numpy.sort, ends))
+        return Survey(part_of(sample, order), chances[order], *map(_Ends.without_holes, ends))
+
+
+class _Ends(NamedTuple):
+    """Several parts' extremes at one end. In sorted files, those of most parts lie far inside the table."""
+
+    values: Array
+    #: For each feature. Beyond it, some part has rows that it did not send.
+    complete_to: Array
+
+    def merge(self, other: _Ends) -> _Ends:
+        return _Ends(_least(EXTREMES, self.values, other.values), numpy.minimum(self.complete_to, other.complete_to))
+
+    def without_holes(self) -> Array:
+        return numpy.sort(numpy.where(self.values <= self.complete_to, self.values, numpy.inf))
 
 
 def _chances(rows: Rows, table: Summary) -> Array:
@@ -73,7 +87,7 @@ def _chances(rows: Rows, table: Summary) -> Array:
     return chances
 
 
-def _least(kept: Array, more: Array) -> Array:
-    """As many as are kept, of each row. Gaps sort last, so they never get in."""
-    count = kept.shape[1]
-    return numpy.partition(numpy.hstack([kept, more]), count - 1)[:, :count].copy()
+def _least(count: int, kept: Array, more: Array) -> Array:
+    """Of each row. Gaps sort last, so they never displace what is kept."""
+    both = numpy.hstack([kept, more])
+    return both if both.shape[1] <= count else numpy.partition(both, count - 1)[:, :count].copy()

@@ -14,7 +14,7 @@ from .._forest.indexes import are_row_numbers, is_index, may_be_index, warn_of_r
 def for_training(X: Any) -> Any:
     names = _names(X)
     doubtful = [k for k, name in enumerate(names) if may_be_index(name) and not is_index(name)]
-    numbering = [names[k] for k in doubtful if are_row_numbers(numpy.asarray(_safe_indexing(X, k, axis=1)))]
+    numbering = [names[k] for k in doubtful if are_row_numbers(names[k], numpy.asarray(_safe_indexing(X, k, axis=1)))]
     if numbering:
         warn_of_row_numbers(numbering)
     return _without(X, [*numbering, *filter(is_index, names)])
