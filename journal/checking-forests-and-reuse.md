@@ -26,7 +26,7 @@ so the sample's rows between them counted for nothing. Merged extremes now end w
 
 | Tried | Result |
 |---|---|
-| 29 new tables in 60 fits beside scikit-learn, of which 15 came after the fixes: products and ratios of heavy tails, sentinels, bursts and periods in timestamps, 64-bit codes, uneven and sparse codes, 40 rare classes, 80 classes, weights, copies, and up to 40 files | No crash or hang. Apart from the faults above and the limits below, none fell short by over 0.025. On five of them the exact forest itself scored under 0.1 at some size, which tells little. |
+| 29 new tables in 60 fits beside scikit-learn, of which 15 came after the fixes: products and ratios of heavy tails, sentinels, bursts and periods in timestamps, 64-bit codes, uneven and sparse codes, 40 rare classes, 80 classes, weights, copies, and up to 40 files | No crash or hang. Apart from the faults above and the limits below, none fell short by over 0.025. On six of them the exact forest itself scored under 0.1 in some fit, which tells little. |
 | Codes, gaps and weights with no run, one worker and three | Equal predictions |
 | 16 chains of caches and archives, on files and HTTP, rewritten twice with the same length and time, by both growths with one warm worker | None was stale. The same check finds 10 stale chains in 0.6.0. |
 | 17 restarts after SIGKILL in a forest's third pass, with changed rows, labels, names of classes, weights or depth. Workers were local, launched, or handler processes that outlived the drivers. Two restarts followed the real 0.6.0. | `submit`, `map`, shared values, joblib and `GridSearchCV` saw the new file, and four forests with their out-of-bag votes equalled one process's. With `reuse=True` the check flags the first four, but not `GridSearchCV`, so that road is less well shown. |
