@@ -8,6 +8,7 @@ import io.muster.cli.admin.SafeToStopCommand;
 import io.muster.cli.admin.SecureCommand;
 import io.muster.cli.admin.StatusCommand;
 import io.muster.cli.admin.TrustDiskCommand;
+import io.muster.cli.admin.UpgradeCommand;
 import io.muster.cli.admin.WhereCommand;
 import io.muster.cli.backup.BackupCommand;
 import io.muster.cli.backup.RestoreCommand;
@@ -91,6 +92,7 @@ public final class MusterCommand {
             CordonCommand.class,
             DrainCommand.class,
             TrustDiskCommand.class,
+            UpgradeCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             SalvageCommand.class);

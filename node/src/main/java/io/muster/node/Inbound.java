@@ -6,6 +6,7 @@ import io.muster.node.compat.upgrade.UpgradeMessage;
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.Ticker;
 import io.muster.node.flow.RoomReport;
+import io.muster.node.identity.ClusterVersion;
 import io.muster.node.identity.Epochs;
 import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.link.ForwardingHeader;
@@ -32,6 +33,7 @@ record Inbound(
         int id,
         NodeClock clock,
         Ticker ticker,
+        ClusterVersion version,
         ClusterUpgrade upgrade,
         Epochs epochs,
         Outliers outliers,
@@ -48,6 +50,9 @@ record Inbound(
         clock.advance();
         ByteReader in = new ByteReader(packet);
         clock.observePeer(in.varint());
+        if (peer != id) {
+            version.readHeader(in);
+        }
         if (!upgrade.admits(peer, address, in)) {
             return;
         }

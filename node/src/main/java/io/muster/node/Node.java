@@ -13,6 +13,7 @@ import io.muster.node.env.NodeSettings;
 import io.muster.node.env.Ticker;
 import io.muster.node.flow.MemoryBudget;
 import io.muster.node.flow.NodeCondition;
+import io.muster.node.identity.ClusterVersion;
 import io.muster.node.identity.Epochs;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.node.link.Junctions;
@@ -45,6 +46,7 @@ import io.muster.node.status.FaultyLinks;
 import io.muster.node.status.Latencies;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
+import io.muster.node.status.VersionStatus;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatchRecovery;
 import io.muster.node.tasks.Reminders;
@@ -101,6 +103,8 @@ public final class Node {
     private final NodeCondition condition;
     private final Replicas groups;
     private final Epochs epochs;
+    private final ClusterVersion version;
+    private final MapRaiser mapRaiser;
     private final ClusterUpgrade upgrade;
     private final HomePiles homePiles;
     private final PileSender pileSender;
@@ -139,6 +143,7 @@ public final class Node {
         this.outside = outside;
         id = identity.node();
         map = new AtomicReference<>(identity.map());
+
         clock = new NodeClock(outside.nanoClock());
         ticker = new Ticker(clock, settings);
         peers = new Peers(
@@ -148,6 +153,12 @@ public final class Node {
                 node -> map().addressOf(node),
                 packet -> outside.nodeThread()
                         .execute(() -> receive(identity.node(), outside.self().address(), packet)));
+        version = new ClusterVersion(
+                outside.store(),
+                contents,
+                outside.trial(),
+                peers,
+                identity.map().clusterVersion());
         junctions = new Junctions(id, peers, clock, settings.junctions());
         relays = new Relays(settings.queuedBytes() + 2L * settings.largestFrameBytes());
         relayBudget = new RelayBudget(settings.queuedBytes());
@@ -181,6 +192,7 @@ public final class Node {
                 outside.random(),
                 outside.states().upgradedFrom(UpgradedFrom.formatIn(contents.records())),
                 outside.trial(),
+                version,
                 outside.nodeThread(),
                 new CommitWaits(),
                 this::map);
@@ -193,7 +205,7 @@ public final class Node {
         epochs = new Epochs(
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
         upgrade = new ClusterUpgrade(outside, contents, clock, peers, new TrialFindings(groups), this::map);
-        peers.useHeader(upgrade.before(epochs));
+        peers.useHeader(version.before(upgrade.before(epochs), id));
         router = new Router(
                 id,
                 map(),
@@ -238,7 +250,8 @@ public final class Node {
                 ticker,
                 router,
                 offers,
-                outside.states()::onlyFrees,
+                outside.states(),
+                version,
                 this::answerSystemCall);
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
@@ -247,6 +260,7 @@ public final class Node {
         reminders = new Reminders(ownRelay.taskPort(), groups::reminders);
         pressureWatch = new PressureWatch(settings.stateBytes(), condition, relayBudget);
         fencing = new Fencing(outside.states(), systemCalls);
+        mapRaiser = new MapRaiser(version, systemCalls);
         codeOutage = new CodeOutage(outside.states());
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
         groups.load(contents);
@@ -277,6 +291,7 @@ public final class Node {
                 id,
                 clock,
                 ticker,
+                version,
                 upgrade,
                 epochs,
                 outliers,
@@ -439,6 +454,16 @@ public final class Node {
         groups.folder.stayAlone(true);
     }
 
+    public ClusterVersion version() {
+        return version;
+    }
+
+    /** The operator has seen that all members of this roster are pinned. */
+    public void raiseCluster(long roster) {
+        ticker.stir();
+        mapRaiser.ask(roster);
+    }
+
     /** How many messages could not be true of this node's history. */
     public long contradictions() {
         return contradictions;
@@ -493,7 +518,10 @@ public final class Node {
                 outliers.isDiskSlow(),
                 groups.absences(),
                 Objects.requireNonNullElse(outside.states().codeOutage(), ""),
-                upgrade.status());
+                upgrade.status(),
+                VersionStatus.ofThisRelease(version.isPinned(), version.number(), (int) groups.all().stream()
+                        .filter(group -> group.savedVersion() < version.number())
+                        .count()));
     }
 
     public Latencies latencies() {
@@ -527,6 +555,7 @@ public final class Node {
         downtime.tick();
         epochs.tick(now, readiness.hasStopped());
         upgrade.tick(now);
+        mapRaiser.tick(now, map(), outside.trial().isOn());
         fencing.tick();
         codeOutage.tick(now);
         floorSweep.tick(now, condition.stateBytes());
@@ -555,6 +584,7 @@ public final class Node {
     }
 
     private void useMap(ClusterMap newer) {
+        version.raiseTo(newer.clusterVersion());
         map.set(newer);
         peers.noticeMap();
         router.useMap(newer);

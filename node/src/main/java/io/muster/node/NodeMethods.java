@@ -3,11 +3,13 @@ package io.muster.node;
 import io.muster.node.relay.Role;
 import io.muster.node.replica.Exports;
 import io.muster.node.replica.Replicas;
+import io.muster.node.status.UpgradeStep;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -28,7 +30,11 @@ record NodeMethods(Node node, Replicas groups) {
             "trust-disk",
             "vouch for a disk",
             "let-join",
-            "let nodes join");
+            "let nodes join",
+            UpgradeStep.PIN,
+            "finish an upgrade",
+            UpgradeStep.RAISE,
+            "finish an upgrade");
 
     byte[] answer(byte[] bytes, Role role) {
         try {
@@ -53,17 +59,39 @@ record NodeMethods(Node node, Replicas groups) {
             case "backup-open" -> new Exports(groups).open(call.arguments());
             case "backup-fetch" -> new Exports(groups).fetch(call.arguments());
             case "trust-disk" -> trustDisk(call.arguments());
-            case "may-join" ->
-                groups.folder.staysAlone()
-                        ? Status.FAILED.result("its node runs with --stays-alone. To grow, start that node without the"
-                                + " flag, and delete all snapshots of its disk")
-                        : Values.result(null);
+            case "may-join" -> mayJoin(call.arguments());
+            case UpgradeStep.PIN -> {
+                node.version().pin();
+                yield Values.result(null);
+            }
+            case UpgradeStep.RAISE -> raise(call.arguments());
             case "let-join" -> {
                 groups.folder.stayAlone(false);
                 yield Values.result(null);
             }
             default -> Status.NO_SUCH_METHOD.result("a node has no method " + method);
         };
+    }
+
+    /** A node gives its highest version, unless it is of the previous release. */
+    private byte[] mayJoin(ByteReader arguments) {
+        if (groups.folder.staysAlone()) {
+            return Status.FAILED.result("its node runs with --stays-alone. To grow, start that node without the"
+                    + " flag, and delete all snapshots of its disk");
+        } else if (!arguments.hasMore() && node.version().leastOfPeers() > Versions.PREVIOUS) {
+            return Status.FAILED.result(Versions.REFUSAL_OF_PREVIOUS_RELEASE);
+        }
+        return Values.result(null);
+    }
+
+    private byte[] raise(ByteReader arguments) {
+        if (!arguments.hasMore() || !(Values.readFlat(arguments) instanceof Long roster)) {
+            throw new MalformedException("raise takes the version of the roster whose members are all pinned");
+        } else if (!node.version().isPinned()) {
+            return Status.FAILED.result("this node is not pinned: use `muster upgrade finish`");
+        }
+        node.raiseCluster(roster);
+        return Values.result(null);
     }
 
     private byte[] trustDisk(ByteReader arguments) {

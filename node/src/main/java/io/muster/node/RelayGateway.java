@@ -2,6 +2,7 @@ package io.muster.node;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.Ticker;
+import io.muster.node.identity.ClusterVersion;
 import io.muster.node.relay.MemberAddresses;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
@@ -10,9 +11,9 @@ import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.protocol.CallView;
+import io.muster.state.api.GroupState;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -27,7 +28,8 @@ record RelayGateway(
         Ticker ticker,
         Router router,
         ShortcutOffers offers,
-        Predicate<CallView> freesRoom,
+        GroupState.Factory states,
+        ClusterVersion version,
         OwnCalls userCalls)
         implements RelayNode {
     /** Answers calls of the node's own type. */
@@ -108,7 +110,17 @@ record RelayGateway(
 
     @Override
     public boolean onlyFrees(CallView call) {
-        return freesRoom.test(call);
+        return states.onlyFrees(call);
+    }
+
+    @Override
+    public int clusterVersion() {
+        return version.number();
+    }
+
+    @Override
+    public boolean needsRaise(CallView call) {
+        return !version.isRaised() && states.versionNeededBy(call) > version.number();
     }
 
     @Override

@@ -8,6 +8,8 @@ import io.muster.node.status.FaultyLinks;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
 import io.muster.node.status.UpgradeStatus;
+import io.muster.node.status.VersionStatus;
+import io.muster.protocol.Versions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -70,7 +72,8 @@ class PressureWatchTest {
                 false,
                 List.of(),
                 "",
-                new UpgradeStatus("", "", ""));
+                new UpgradeStatus("", "", ""),
+                VersionStatus.ofThisRelease(true, Versions.CURRENT, 0));
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }
 }

@@ -20,7 +20,7 @@ public final class Frames {
     /**
      * Node: varint version, text cluster id, two i64 of a fresh client id, varint cluster time, varint count and that
      * many texts: the addresses of an even sample of the nodes, which may include this one. Then comes a text: its own address.
-     * The version is the hello's. A client that speaks version 7 also gets two varints: the node's highest version, and the cluster's.
+     * The version is the one that the hello began with.
      */
     public static final int WELCOME = 2;
 

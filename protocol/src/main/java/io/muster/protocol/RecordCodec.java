@@ -1,5 +1,7 @@
 package io.muster.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -7,7 +9,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +19,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Encodes a record as its components in order, and a sealed interface as one of its records. A change of a record changes the
- * encoding, and reflection takes some microseconds, so this is for rare messages within one version of the protocol, and never for a disk.
+ * Encodes a record as its components in order, and a sealed interface as one of its records, after its {@link Kind}. A change of a record changes the
+ * encoding, and reflection takes some microseconds, so this is for rare messages, and never for a disk.
  */
 public final class RecordCodec<T> {
     private static final Form INT = new Form((out, value) -> out.signed((Integer) value), in -> (int) in.signed());
@@ -95,17 +97,28 @@ public final class RecordCodec<T> {
     }
 
     private static Form ofChoice(Class<?>[] permitted) {
-        // The JVM gives them in no promised order.
-        List<Class<?>> kinds = Stream.of(permitted)
-                .sorted(Comparator.comparing(Class::getName))
-                .toList();
-        List<Form> forms = kinds.stream().map(RecordCodec::formOf).toList();
+        Map<Class<?>, Integer> kinds = new HashMap<>();
+        Map<Integer, Form> forms = new HashMap<>();
+        for (Class<?> choice : permitted) {
+            Kind kind = choice.getAnnotation(Kind.class);
+            if (kind == null || forms.put(kind.value(), formOf(choice)) != null) {
+                throw new IllegalArgumentException(choice + " needs a @Kind of its own");
+            }
+            kinds.put(choice, kind.value());
+        }
         return new Form(
                 (out, value) -> {
-                    int kind = kinds.indexOf(value.getClass());
-                    forms.get(kind).writer.accept(out.varint(kind), value);
+                    int kind = requireNonNull(kinds.get(value.getClass()));
+                    requireNonNull(forms.get(kind)).writer.accept(out.varint(kind), value);
                 },
-                in -> forms.get(in.upTo(forms.size() - 1)).reader.apply(in));
+                in -> {
+                    int kind = in.natural();
+                    Form form = forms.get(kind);
+                    if (form == null) {
+                        throw new MalformedException("no message is of kind " + kind);
+                    }
+                    return form.reader.apply(in);
+                });
     }
 
     private static Form ofRecord(Class<?> type) {

@@ -8,6 +8,11 @@ public final class Versions {
     /** The one earlier version that is served. Older ones are only read from disks and backups. */
     public static final int PREVIOUS = 6;
 
+    /** What a pinned node says of a node of the previous release. */
+    public static final String REFUSAL_OF_PREVIOUS_RELEASE =
+            "`muster upgrade finish` has pinned the cluster to version " + CURRENT + ", so a node of release "
+                    + releaseOf(PREVIOUS) + " must be started with release " + releaseOf(CURRENT);
+
     private static final String REFUSAL_OF_VERSION_1 = "this node speaks version 1, not " + Frames.VERSION;
 
     private Versions() {}

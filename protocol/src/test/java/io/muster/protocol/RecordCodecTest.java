@@ -10,8 +10,10 @@ import org.junit.jupiter.api.Test;
 class RecordCodecTest {
     private sealed interface Message {}
 
+    @Kind(0)
     private record Ping() implements Message {}
 
+    @Kind(1)
     private record Port(int number) implements Message {
         Port {
             if (number == 0) {
@@ -20,6 +22,7 @@ class RecordCodecTest {
         }
     }
 
+    @Kind(2)
     private record Report(long nonce, boolean up, String name, Status status, Map<Integer, List<Port>> ports)
             implements Message {}
 
@@ -51,6 +54,30 @@ class RecordCodecTest {
         assertThatThrownBy(() -> codec.read(new ByteReader(new byte[] {1, 0})))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining("no port 0");
+    }
+
+    private sealed interface Grown {}
+
+    @Kind(1)
+    private record Added() implements Grown {}
+
+    @Kind(0)
+    private record Original() implements Grown {}
+
+    sealed interface Clashing {}
+
+    @Kind(0)
+    record One() implements Clashing {}
+
+    @Kind(0)
+    record Other() implements Clashing {}
+
+    @Test
+    void aNewRecordRenumbersNoOtherAndNeedsAKindOfItsOwn() {
+        RecordCodec<Grown> grown = new RecordCodec<>(Grown.class);
+        assertThat(grown.encode(new Original())).containsExactly(0);
+        assertThat(grown.encode(new Added())).containsExactly(1);
+        assertThatThrownBy(() -> new RecordCodec<>(Clashing.class)).hasMessageContaining("needs a @Kind of its own");
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
+import io.muster.protocol.Versions;
 import io.muster.server.net.Address;
 import io.muster.server.net.StartFailure;
 import java.time.Duration;
@@ -85,7 +86,7 @@ final class Joiner {
         }
         Member before = map.memberAt(address);
         if (before == null) {
-            member.read(Operation.NODE_TYPE, "self", "may-join");
+            member.read(Operation.NODE_TYPE, "self", "may-join", Versions.CURRENT);
         } else if (!address.equals(settings.listen().toString())) {
             awaitBeingReached();
         }

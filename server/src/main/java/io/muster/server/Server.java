@@ -72,7 +72,11 @@ public final class Server implements PeerNetwork.Receiver {
         this.nodeThread = nodeThread;
         security = settings.security();
         PeerNetwork.Identity peerIdentity = new PeerNetwork.Identity(
-                identity.map().clusterId(), identity.node(), settings.location().address(), settings.security());
+                identity.map().clusterId(),
+                identity.node(),
+                settings.location().address(),
+                settings.security(),
+                this::leastVersionOfPeers);
         peers = new PeerNetwork(peerIdentity, PeerNetwork.Bounds.forMemory(MEMORY_BYTES), nodeThread, transport);
         peers.useSeeds(settings.seeds());
         Member self = sidePorts
@@ -180,6 +184,10 @@ public final class Server implements PeerNetwork.Receiver {
     @Override
     public void sighted(int peer, String address) {
         node.sighted(peer, address);
+    }
+
+    private int leastVersionOfPeers() {
+        return node.version().leastOfPeers();
     }
 
     private List<RelayHost> startThreads(ServerSettings.Threads counts, Transport transport) {

@@ -17,6 +17,7 @@ import io.muster.node.wire.CallSection;
 import io.muster.node.wire.ReplyBatch;
 import io.muster.placement.map.Member;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
 import io.muster.server.net.Address;
@@ -48,6 +49,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     final RelayHost host;
     volatile boolean serving = true;
     volatile long now;
+    volatile int leastVersion = Versions.PREVIOUS;
     volatile Runnable afterEcho = () -> {};
 
     private final String clusterId;
@@ -77,7 +79,10 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
         nodeThread = new EventThread("node", transport);
         relayThread = new EventThread("relay", transport);
         network = new PeerNetwork(
-                new PeerNetwork.Identity(clusterId, id, address, security), bounds, nodeThread, transport);
+                new PeerNetwork.Identity(clusterId, id, address, security, () -> leastVersion),
+                bounds,
+                nodeThread,
+                transport);
         network.deliverTo(this);
         network.offloadBulk(2, transport);
         relay = new Relay(

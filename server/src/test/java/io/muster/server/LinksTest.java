@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -60,6 +62,36 @@ class LinksTest {
         bob.send(ada, (byte) 2);
         assertThat(ada.nextPacket()).containsExactly(2);
         assertThat(ada.acceptedConnections()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 6, true", "6, 7, true", "7, 6, false", "7, 7, true"})
+    void aPinnedNodeRefusesPeersOfThePreviousRelease(int least, int peersHighest, boolean isAnswered) throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        ada.leastVersion = least;
+        Socket peer = connect(ada);
+        peer.getOutputStream()
+                .write(new PeerHello("test", 1, 0, Lane.DATA, Endpoint.freeAddress(), peersHighest).encode());
+
+        assertThat(nextFrame(peer)).startsWith(isAnswered ? Frames.PEER_HELLO : Frames.GOODBYE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6,", "6, 7", "7,", "7, 8"})
+    void aWelcomeEchoesTheVersionThatTheHelloBeganWith(int greeted, Integer highest) throws Exception {
+        ByteWriter hello = new ByteWriter();
+        int begun = Frames.begin(hello, Frames.HELLO);
+        hello.i32(Frames.MAGIC).varint(greeted).text("");
+        if (highest != null) {
+            hello.varint(highest);
+        }
+        hello.endSection(begun);
+        Socket client = connect(node(0, ROOMY));
+        client.getOutputStream().write(hello.toArray());
+
+        ByteReader welcome = new ByteReader(nextFrame(client));
+        assertThat(welcome.u8()).isEqualTo(Frames.WELCOME);
+        assertThat(welcome.varint()).isEqualTo(greeted);
     }
 
     @Test

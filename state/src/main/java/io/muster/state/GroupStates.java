@@ -1,5 +1,7 @@
 package io.muster.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.CallView;
 import io.muster.state.api.Divergence;
@@ -14,8 +16,6 @@ import io.muster.state.namespace.Intent;
 import io.muster.state.snapshot.SnapshotRestorer;
 import io.muster.state.types.TypeTable;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +24,13 @@ public final class GroupStates implements GroupState.Factory {
     public static final long DEFAULT_FORGET_AFTER_MILLIS = 120_000;
 
     private final List<ObjectType> types;
-    private final Map<String, ObjectType> typesByName;
+    private final List<LaterMethod> laterMethods;
     private final long forgetAfterMillis;
     private final Extension extension;
     private final int upgradedFrom;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record LaterMethod(byte[] type, byte[] name, int version) {}
 
     /** Makes states that cannot replay a real node's log, as they know neither Redis's commands nor deployed types. */
     public GroupStates(List<ObjectType> types, long forgetAfterMillis) {
@@ -41,8 +44,11 @@ public final class GroupStates implements GroupState.Factory {
         }
         this.types = Stream.concat(types.stream(), Stream.of(StagedWrites.TYPE, Intent.PLAIN, Intent.LOCKING))
                 .toList();
-        typesByName = types.stream()
-                .collect(Collectors.toUnmodifiableMap(ObjectType::name, type -> type, (first, _) -> first));
+        laterMethods = types.stream()
+                .flatMap(type -> type.versions().entrySet().stream()
+                        .map(method -> new LaterMethod(
+                                type.name().getBytes(UTF_8), method.getKey().getBytes(UTF_8), method.getValue())))
+                .toList();
         this.forgetAfterMillis = forgetAfterMillis;
         this.extension = extension;
         upgradedFrom = 0;
@@ -50,7 +56,7 @@ public final class GroupStates implements GroupState.Factory {
 
     private GroupStates(GroupStates other, int upgradedFrom) {
         types = other.types;
-        typesByName = other.typesByName;
+        laterMethods = other.laterMethods;
         forgetAfterMillis = other.forgetAfterMillis;
         extension = other.extension;
         this.upgradedFrom = upgradedFrom;
@@ -81,8 +87,12 @@ public final class GroupStates implements GroupState.Factory {
 
     @Override
     public int versionNeededBy(CallView call) {
-        ObjectType type = typesByName.get(call.type().toString());
-        return type == null ? 0 : type.versionOf(call.method().toString());
+        for (LaterMethod method : laterMethods) {
+            if (call.method().is(method.name) && call.type().is(method.type)) {
+                return method.version;
+            }
+        }
+        return 0;
     }
 
     @Override

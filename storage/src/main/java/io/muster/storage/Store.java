@@ -15,6 +15,9 @@ import java.util.function.Consumer;
 public interface Store {
     int LAST_COPIED_KEY = -99;
 
+    /** Of a record whose one byte is the cluster's version. No later load begins a log file of a lower format. */
+    int VERSION_KEY = -5;
+
     /** What a previous run left. Call it once, before any write. */
     Contents load();
 
@@ -91,6 +94,12 @@ public interface Store {
 
     /** Ends the current log file early, so that snapshots can free it. */
     void rollLog();
+
+    /** The next flush begins a log file of this format, unless the log has it. Earlier releases then refuse the folder for good. */
+    void raiseFormat(int format);
+
+    /** The format of the newest log file that is durable. */
+    int format();
 
     /** Free space on the disk, as of a recent look. */
     long freeBytes();

@@ -18,6 +18,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 @net.jqwik.api.Tag("slow")
@@ -272,8 +274,9 @@ class TrialTest {
                 .noneMatch(name -> name.matches("trial-(file|deleted|damaged|of)-.*"));
     }
 
-    @Test
-    void aCommitThatRelease050HadBegunIsFinishedBeforeTheNextTrial() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void aCommitThatAnEarlierReleaseHadBegunIsFinishedFirst(int format) throws IOException {
         runEarlierRelease(1);
         machine.start();
         Model committed = new Workload(machine, old).run(200).settle();
@@ -288,31 +291,36 @@ class TrialTest {
             crash(false);
         }
         String renamed = machine.files("log-").getLast();
-        EarlierRelease.relabel(machine.disk, name -> name.equals(renamed) || name.startsWith("trial-"), 5);
-        nameTrialAsRelease050Did();
+        EarlierRelease.relabel(machine.disk, name -> name.equals(renamed) || name.startsWith("trial-"), format);
+        nameTrialAsOfFormat(format);
 
         assertThat(Model.of(machine.start())).isEqualTo(committed);
-        assertThat(machine.trial.earlierRelease()).isEqualTo("0.5.0");
+        assertThat(machine.trial.isOn() ? machine.trial.earlierRelease() : "in place")
+                .isEqualTo(format == 5 ? "0.5.0" : "in place");
     }
 
-    @Test
-    void aTrialOfRelease050ThatAnotherNodeMayHaveCommittedIsLeftAlone() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void anEarlierReleasesTrialThatAnotherNodeMayHaveCommittedIsLeftAlone(int format) throws IOException {
         runEarlierRelease(1);
         machine.start();
         machine.settle();
         crash(false);
-        nameTrialAsRelease050Did();
+        nameTrialAsOfFormat(format);
         var before = machine.disk.list();
 
         assertThatThrownBy(() -> new FolderUpgrade(machine.disk, machine.random, machine.failures::add))
-                .hasMessageContaining("Finish that with 0.5.0");
+                .hasMessageContaining("Finish that with 0." + format + ".0");
         assertThat(machine.disk.list()).isEqualTo(before);
     }
 
-    private void nameTrialAsRelease050Did() throws IOException {
+    private void nameTrialAsOfFormat(int format) throws IOException {
         for (String name : machine.files("trial-")) {
             machine.disk.rename(
-                    name, name.replaceFirst("-[0-9]+-at-", "-of-").replaceFirst("^trial-[0-9]+-", "trial-"));
+                    name,
+                    format == 5
+                            ? name.replaceFirst("-[0-9]+-at-", "-of-").replaceFirst("^trial-[0-9]+-", "trial-")
+                            : name.replaceFirst("^trial-[0-9]+-", "trial-6-"));
         }
     }
 

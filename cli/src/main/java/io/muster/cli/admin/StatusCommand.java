@@ -10,6 +10,7 @@ import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.Zones;
+import io.muster.protocol.Versions;
 import io.muster.state.core.Slots;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,8 @@ public final class StatusCommand implements Callable<Integer> {
             boolean healthy,
             String clusterId,
             int groups,
+            int version,
+            int oldReplicas,
             List<NodeRow> nodes,
             List<String> problems,
             List<String> warnings,
@@ -69,6 +73,8 @@ public final class StatusCommand implements Callable<Integer> {
             boolean up,
             boolean blank,
             boolean full,
+            @Nullable String release,
+            boolean pinned,
             @Nullable Long percentUsed,
             int replicas,
             int primaries,
@@ -116,6 +122,10 @@ public final class StatusCommand implements Callable<Integer> {
                 problems.isEmpty(),
                 view.map().clusterId(),
                 view.map().groups().size() - 1,
+                view.map().clusterVersion(),
+                view.statuses().values().stream()
+                        .mapToInt(status -> status.versions().oldReplicas())
+                        .sum(),
                 health.nodes().stream()
                         .map(node -> row(node, view.statuses().get(node.member().id())))
                         .toList(),
@@ -153,6 +163,8 @@ public final class StatusCommand implements Callable<Integer> {
                 status != null,
                 node.answered() && status == null,
                 status != null && status.full(),
+                status == null ? null : status.versions().release(),
+                status != null && status.versions().pinned(),
                 status == null ? null : status.pressure().percentUsed(),
                 node.replicas(),
                 node.primaries(),
@@ -172,18 +184,26 @@ public final class StatusCommand implements Callable<Integer> {
             lines.add("  and " + (report.warnings().size() - WARNINGS_SHOWN) + " more, which --json lists");
         }
         report.notices().forEach(notice -> lines.add("  since the upgrade, " + notice));
+        describeUpgrade(report).ifPresent(line -> lines.add("  " + line));
         int width = report.nodes().stream()
                 .mapToInt(node -> node.address().length())
                 .max()
                 .orElse(1);
-        String columns = "%4s  %-" + width + "s  %-14s  %8s  %9s  %6s  %s";
+        String columns = "%4s  %-" + width + "s  %-14s  %8s  %9s  %6s  %-7s  %s";
         lines.add("");
-        lines.add(columns.formatted("NODE", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "MEMORY", "ZONE"));
+        lines.add(columns.formatted("NODE", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "MEMORY", "RELEASE", "ZONE"));
         for (NodeRow node : report.nodes()) {
             String memory = node.percentUsed() == null ? "" : node.percentUsed() + "%";
             String zone = node.zone().replaceAll("\\p{Cntrl}", "?");
             lines.add(columns.formatted(
-                            node.id(), node.address(), state(node), node.replicas(), node.primaries(), memory, zone)
+                            node.id(),
+                            node.address(),
+                            state(node),
+                            node.replicas(),
+                            node.primaries(),
+                            memory,
+                            Objects.requireNonNullElse(node.release(), ""),
+                            zone)
                     .stripTrailing());
         }
         report.nodes().stream()
@@ -203,6 +223,20 @@ public final class StatusCommand implements Callable<Integer> {
             lines.add("  " + advice);
         }
         return String.join("\n", lines);
+    }
+
+    private static Optional<String> describeUpgrade(Report report) {
+        if (report.version() < Versions.CURRENT) {
+            String wayBack = report.nodes().stream().anyMatch(NodeRow::pinned)
+                    ? "nodes are pinned to version " + Versions.CURRENT + " and cannot go back"
+                    : "every node can run release " + Versions.releaseOf(report.version());
+            return Optional.of("it is at version " + report.version() + ", and " + wayBack + ". Once all run release "
+                    + Versions.releaseOf(Versions.CURRENT) + ", run `muster upgrade finish`");
+        }
+        return report.oldReplicas() == 0
+                ? Optional.empty()
+                : Optional.of("it is at version " + report.version() + ", and " + report.oldReplicas()
+                        + " replicas still hold entries of an earlier one");
     }
 
     /** A strained cluster still passes {@code --wait}, since whoever waits may be about to free room. */

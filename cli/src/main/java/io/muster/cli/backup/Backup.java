@@ -48,6 +48,10 @@ final class Backup implements AutoCloseable {
         health = view.health();
     }
 
+    int format() {
+        return view.map().clusterVersion();
+    }
+
     long mapVersion() {
         return view.map().version();
     }
@@ -59,8 +63,8 @@ final class Backup implements AutoCloseable {
         List<Ranges.Answer> groups = new Ranges(muster).read(0, Slots.DIRECTORY + 1, "types");
         groups.forEach(group -> sources.put(group.start(), connectToPrimary(group.start())));
         ranges.change(groups, "resume", -id); // Not its own id, or a late copy could end the pause.
-        try (BackupFile.Writer writer =
-                new BackupFile.Writer(file, new Label(muster.clusterId().orElseThrow(), String.valueOf(id)))) {
+        try (BackupFile.Writer writer = new BackupFile.Writer(
+                file, new Label(muster.clusterId().orElseThrow(), String.valueOf(id)), format())) {
             Instant began = Instant.now();
             Instant instant = freeze(ranges, groups);
             Duration pause = Duration.between(began, Instant.now());

@@ -35,7 +35,7 @@ public final class BackupCommand implements Callable<Integer> {
             throw CommandFailure.refused(file + " is not a regular file");
         }
         try (Muster muster = cluster.client().deadline(Duration.ofSeconds(10)).connect()) {
-            new Label(muster.clusterId().orElseThrow(), "").requireMayReplace(file);
+
             Backup.Taken taken = take(muster);
             System.out.printf(
                     "Backed up %d objects as of %s to %s (%d bytes). Changes were paused for %d ms.%n",
@@ -54,13 +54,14 @@ public final class BackupCommand implements Callable<Integer> {
         BackupAttempts attempts = new BackupAttempts();
         while (true) {
             try (Backup backup = new Backup(muster, survey.take(), cluster::client)) {
+                new Label(muster.clusterId().orElseThrow(), "").requireMayReplace(file, backup.format());
                 attempts.onMap(backup.mapVersion());
                 return backup.writeTo(file);
             } catch (CompletionException | MusterException | CommandFailure e) {
                 Throwable cause = e instanceof CompletionException ? Objects.requireNonNull(e.getCause()) : e;
                 boolean passing = cause instanceof MusterException call
                         ? call.status() != Status.DENIED
-                        : cause instanceof CommandFailure;
+                        : cause instanceof CommandFailure failure && failure.exitStatus() == CommandFailure.NO_ANSWER;
                 if (!passing || !attempts.onFailure()) {
                     throw e;
                 }

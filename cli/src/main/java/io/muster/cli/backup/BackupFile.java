@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.cli.common.CommandFailure;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Versions;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.SnapshotSummary;
 import java.io.BufferedInputStream;
@@ -32,18 +33,18 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup on disk: a magic line, the format's number, a label, and then frames. A frame is a group's id, a length, a
+ * A backup on disk: a magic line, the format's number (which is its cluster's version), a label, and then frames. A frame is a group's id, a length, a
  * slice of that group's snapshot, and a CRC-32C of the whole file so far. The last frame is empty and has no group.
  */
 final class BackupFile {
     private static final byte[] MAGIC = "Muster backup\n".getBytes(UTF_8);
-    private static final int FORMAT = 6;
+
     private static final int OLDEST_FORMAT = 1;
     private static final int NO_GROUP = -1;
     private static final int MAX_SLICE_BYTES = 1 << 20;
 
     /** What a whole file holds. The label tells it from every other backup. */
-    record Summary(String label, long objects, int largestItemBytes) {}
+    record Summary(String label, int format, long objects, int largestItemBytes) {}
 
     private BackupFile() {}
 
@@ -55,7 +56,7 @@ final class BackupFile {
         private final CRC32C checksum = new CRC32C();
         private final DataOutputStream out;
 
-        Writer(Path file, Label label) throws IOException {
+        Writer(Path file, Label label, int format) throws IOException {
             if (Files.isSymbolicLink(file) && !Files.exists(file)) {
                 throw CommandFailure.refused(file + " is a link to " + Files.readSymbolicLink(file)
                         + ", which does not exist. If its volume is mounted, name that file instead");
@@ -69,7 +70,7 @@ final class BackupFile {
             out = new DataOutputStream(
                     new CheckedOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)), checksum));
             out.write(MAGIC);
-            out.writeInt(FORMAT);
+            out.writeInt(format);
             out.writeUTF(label.toString());
         }
 
@@ -100,7 +101,7 @@ final class BackupFile {
         }
     }
 
-    record Head(String label, boolean isOfThisFormat) {}
+    record Head(String label, int format) {}
 
     /** Null if the file does not begin as a backup does. */
     static @Nullable Head headOf(Path file) throws IOException {
@@ -109,7 +110,7 @@ final class BackupFile {
                 return null;
             }
             int format = in.readInt();
-            return new Head(new String(in.readNBytes(in.readUnsignedShort()), UTF_8), format == FORMAT);
+            return new Head(new String(in.readNBytes(in.readUnsignedShort()), UTF_8), format);
         } catch (EOFException _) {
             return null;
         }
@@ -131,9 +132,9 @@ final class BackupFile {
                 throw CommandFailure.refused(file + " is not a Muster backup");
             }
             int format = in.readInt();
-            if (format < OLDEST_FORMAT || format > FORMAT) {
+            if (format < OLDEST_FORMAT || format > Versions.CURRENT) {
                 throw CommandFailure.refused(
-                        file + " has format " + format + ", but this build reads formats up to " + FORMAT);
+                        file + " has format " + format + ", but this build reads formats up to " + Versions.CURRENT);
             }
             byte[] label = in.readNBytes(in.readUnsignedShort());
             long position = (long) MAGIC.length + Integer.BYTES + Short.BYTES + label.length;
@@ -142,7 +143,10 @@ final class BackupFile {
                     .mapToInt(SnapshotSummary::largestItemBytes)
                     .max()
                     .orElse(0);
-            return new Summary(new String(label, UTF_8), countObjects(groups), largestItemBytes);
+            if (groups.stream().anyMatch(group -> group.version() > Math.max(format, Versions.PREVIOUS))) {
+                throw CommandFailure.noAnswer("the cluster's version was raised while " + file + " was written");
+            }
+            return new Summary(new String(label, UTF_8), format, countObjects(groups), largestItemBytes);
         } catch (EOFException e) {
             throw CommandFailure.refused(file + " is damaged: it is cut short");
         } catch (MalformedException e) {

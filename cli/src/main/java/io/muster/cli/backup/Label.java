@@ -14,7 +14,7 @@ record Label(String clusterId, String id) {
     }
 
     /** The file in its place may be all that is left of a cluster, the only way back from an upgrade, or whole where a salvage is not. */
-    void requireMayReplace(Path file) throws IOException {
+    void requireMayReplace(Path file, int format) throws IOException {
         BackupFile.Head head = Files.exists(file) ? BackupFile.headOf(file) : null;
         if (head == null) {
             return;
@@ -23,7 +23,7 @@ record Label(String clusterId, String id) {
         if (!old.startsWith(clusterId + "/")) {
             throw CommandFailure.refused(file + " is a backup of another cluster, " + old.split("/", 2)[0]
                     + ", and this one is " + clusterId + ". Move that file away, or give another name");
-        } else if (!head.isOfThisFormat()) {
+        } else if (head.format() != format) {
             throw CommandFailure.refused(file + " is another release's backup, which you would need to go back to that"
                     + " release. Move it away, or give another name");
         } else if (id.startsWith(SALVAGED) && !old.startsWith(clusterId + "/" + SALVAGED)) {

@@ -4,6 +4,9 @@ import io.muster.cli.common.ClusterOptions;
 import io.muster.cli.common.CommandFailure;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
+import io.muster.placement.map.ClusterMap;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Versions;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.Unpacker;
@@ -11,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -34,6 +38,7 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         BackupFile.Summary backup = BackupFile.check(file);
         try (Muster muster = cluster.client().connect()) {
+            requireVersion(muster, backup);
             Ranges ranges = new Ranges(muster);
             List<Ranges.Answer> groups = ranges.read(0, Slots.DIRECTORY + 1, "restore-status");
             requireFit(groups, backup);
@@ -45,6 +50,13 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         System.out.println("Restored " + backup.objects() + " objects.");
         return 0;
+    }
+
+    private void requireVersion(Muster muster, BackupFile.Summary backup) {
+        byte[] map = (byte[]) Objects.requireNonNull(muster.read(Operation.NODE_TYPE, "self", "map"));
+        if (backup.format() > ClusterMap.decode(map).clusterVersion()) {
+            throw CommandFailure.refused(Versions.needsRaise(file.toString()));
+        }
     }
 
     private static void requireFit(List<Ranges.Answer> groups, BackupFile.Summary backup) {

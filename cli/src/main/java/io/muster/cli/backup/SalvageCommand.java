@@ -102,8 +102,8 @@ public final class SalvageCommand implements Callable<Integer> {
 
     private void write(Salvage salvage) throws IOException {
         Label label = Label.salvaged(salvage.clusterId(), UUID.randomUUID().toString());
-        label.requireMayReplace(file);
-        try (BackupFile.Writer writer = new BackupFile.Writer(file, label)) {
+        label.requireMayReplace(file, salvage.version());
+        try (BackupFile.Writer writer = new BackupFile.Writer(file, label, salvage.version())) {
             SalvageFindings findings = salvage.writeTo(state -> {
                 GroupState.Snapshot snapshot = state.freeze();
                 for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {

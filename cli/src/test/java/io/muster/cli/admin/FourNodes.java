@@ -7,10 +7,12 @@ import io.muster.node.status.FaultyLinks;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.Pressure;
 import io.muster.node.status.UpgradeStatus;
+import io.muster.node.status.VersionStatus;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.placement.plan.Genesis;
+import io.muster.protocol.Versions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,6 +71,10 @@ final class FourNodes {
     }
 
     private static NodeStatus status(int id, boolean elected, List<Absence> absences) {
+        return status(id, elected, absences, VersionStatus.ofThisRelease(true, Versions.CURRENT, 0));
+    }
+
+    static NodeStatus status(int id, boolean elected, List<Absence> absences, VersionStatus versions) {
         return new NodeStatus(
                 id,
                 1,
@@ -86,6 +92,7 @@ final class FourNodes {
                 false,
                 absences,
                 "",
-                new UpgradeStatus("", "", ""));
+                new UpgradeStatus("", "", ""),
+                versions);
     }
 }

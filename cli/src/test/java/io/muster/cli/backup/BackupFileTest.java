@@ -3,6 +3,7 @@ package io.muster.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.protocol.Versions;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ class BackupFileTest {
     void aBackupThatDoesNotReadBackWholeLeavesTheOlderFile() throws IOException {
         Path file = Files.writeString(folder.resolve("nightly"), "the older backup");
 
-        try (var withoutGroups = new BackupFile.Writer(file, new Label("forest:1", "second"))) {
+        try (var withoutGroups = new BackupFile.Writer(file, new Label("forest:1", "second"), Versions.CURRENT)) {
             assertThatThrownBy(withoutGroups::finish).hasMessageContaining("a group is missing");
         }
 

@@ -27,9 +27,10 @@ class LabelTest {
 
     @Test
     void theBackupFromBeforeAnUpgradeIsNotReplaced() throws IOException {
-        label.requireMayReplace(backupOfFormat(6));
+        label.requireMayReplace(backupOfFormat(6), 6);
+        label.requireMayReplace(backupOfFormat(7), 7);
 
-        Path old = backupOfFormat(5);
-        assertThatThrownBy(() -> label.requireMayReplace(old)).hasMessageContaining("another release's backup");
+        Path old = backupOfFormat(6);
+        assertThatThrownBy(() -> label.requireMayReplace(old, 7)).hasMessageContaining("another release's backup");
     }
 }

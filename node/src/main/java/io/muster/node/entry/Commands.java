@@ -6,16 +6,20 @@ import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
+import io.muster.protocol.Versions;
 import io.muster.replication.Entry;
 import io.muster.state.core.Room;
 import io.muster.storage.compat.UpgradedFrom;
 
-/** The entries that a primary proposes. Each starts with its kind. */
+/**
+ * The entries that a primary proposes. Each starts with its kind. An entry's mark is a byte with the version whose rules it
+ * follows. In its place, version 1 wrote 1 if a replica was full, and otherwise 0.
+ */
 public final class Commands {
-    /** Varint elapsed group time, varint cluster time, a {@link #MARK} and the room, then envelopes. */
+    /** Varint elapsed group time, varint cluster time, a mark and the room, then envelopes. */
     public static final int CALLS = Entry.FIRST_COMMAND;
 
-    /** Varint slot: the first of the new group. Since version 4, a {@link #MARK} follows. */
+    /** Varint slot: the first of the new group. Since version 4, a mark follows. */
     public static final int SPLIT = Entry.SPLIT;
 
     /** Every replica takes its digest here. Since version 4, the fields of an {@link Audit} follow. */
@@ -33,11 +37,8 @@ public final class Commands {
     /** As {@link #CALLS}, with the bytes that end such a run in place of envelopes. */
     public static final int LAST_PIECE = CALLS + 6;
 
-    /** A {@link #MARK}, then how calls of deployed types ended, as the primary ran them. */
+    /** A mark, then how calls of deployed types ended, as the primary ran them. */
     public static final int OUTCOMES = CALLS + 7;
-
-    /** The version whose rules the entry follows. In its place, version 1 wrote 1 if a replica was full, and otherwise 0. */
-    private static final int MARK = LogRules.VERSION_6.version();
 
     /** Splits and outcomes had no mark up to this version, and all of those versions applied them alike. */
     public static final LogRules UNMARKED = LogRules.VERSION_3;
@@ -61,7 +62,7 @@ public final class Commands {
                 .u8(kind)
                 .varint(elapsedMillis)
                 .varint(clusterTime)
-                .u8(MARK);
+                .u8(room.rules().version());
         room.write(head);
         return Payload.join(head.takePayload(), rest);
     }
@@ -91,14 +92,14 @@ public final class Commands {
                 && Calls.read(entry).room().rules() == rules;
     }
 
-    public static byte[] split(int slot) {
-        return new ByteWriter().u8(SPLIT).varint(slot).u8(MARK).toArray();
+    public static byte[] split(int slot, LogRules rules) {
+        return new ByteWriter().u8(SPLIT).varint(slot).u8(rules.version()).toArray();
     }
 
-    public static byte[] outcomes(byte[] outcomes) {
+    public static byte[] outcomes(byte[] outcomes, LogRules rules) {
         return new ByteWriter(2 + outcomes.length)
                 .u8(OUTCOMES)
-                .u8(MARK)
+                .u8(rules.version())
                 .raw(outcomes)
                 .toArray();
     }
@@ -120,7 +121,7 @@ public final class Commands {
     }
 
     private static LogRules rulesOf(int mark) {
-        invariant(mark <= MARK, "the entry's format is known", mark, MARK);
+        invariant(mark <= Versions.CURRENT, "the entry's format is known", mark, Versions.CURRENT);
         return LogRules.of(Math.max(mark, 1), UpgradedFrom.NONE);
     }
 

@@ -223,6 +223,11 @@ public final class LazyState {
         return state.view().faults();
     }
 
+    /** It may lag by the calls that are owed. */
+    public int version() {
+        return state.view().version();
+    }
+
     /** No call changes it. */
     public int end() {
         return state.end();

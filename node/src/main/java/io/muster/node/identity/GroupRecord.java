@@ -3,6 +3,7 @@ package io.muster.node.identity;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Versions;
 import io.muster.replication.HardState;
 import io.muster.replication.Membership;
 
@@ -11,8 +12,9 @@ import io.muster.replication.Membership;
  *
  * @param end a founded group's first slot past its range
  * @param membership a founded group's first, or the one that removed this replica
+ * @param version the one that a founded group begins at
  */
-public record GroupRecord(Base base, HardState hardState, int end, Membership membership) {
+public record GroupRecord(Base base, HardState hardState, int end, Membership membership, int version) {
     private static final int FORMAT = 1;
 
     /** Where the state that the log starts from is found. The order is part of the format. */
@@ -28,23 +30,28 @@ public record GroupRecord(Base base, HardState hardState, int end, Membership me
         REMOVED
     }
 
-    public static GroupRecord founded(int end, Membership membership) {
-        return new GroupRecord(Base.FOUNDED, HardState.FOUNDED, end, membership);
+    public static GroupRecord founded(int end, Membership membership, int version) {
+        return new GroupRecord(Base.FOUNDED, HardState.FOUNDED, end, membership, version);
+    }
+
+    public static GroupRecord removed(long term, Membership proof) {
+        return new GroupRecord(Base.REMOVED, HardState.empty(term), 0, proof, Versions.PREVIOUS);
     }
 
     public static GroupRecord of(Base base, HardState hardState) {
-        return new GroupRecord(base, hardState, 0, Membership.UNKNOWN);
+        return new GroupRecord(base, hardState, 0, Membership.UNKNOWN, Versions.PREVIOUS);
     }
 
     public GroupRecord with(HardState newer) {
-        return new GroupRecord(base, newer, end, membership);
+        return new GroupRecord(base, newer, end, membership, version);
     }
 
     @SuppressWarnings("EnumOrdinal")
     public byte[] encode() {
         ByteWriter out = new ByteWriter().varint(FORMAT).varint(base.ordinal());
         hardState.write(out);
-        return membership.write(out.varint(end)).toArray();
+        membership.write(out.varint(end));
+        return (version > Versions.PREVIOUS ? out.varint(version) : out).toArray();
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -52,7 +59,12 @@ public record GroupRecord(Base base, HardState hardState, int end, Membership me
         ByteReader in = new ByteReader(bytes);
         expectFormat(in, FORMAT, "a replica's record");
         Base base = Base.values()[in.upTo(Base.values().length - 1)];
-        return new GroupRecord(base, HardState.read(in), in.natural(), Membership.read(in));
+        return new GroupRecord(
+                base,
+                HardState.read(in),
+                in.natural(),
+                Membership.read(in),
+                in.hasMore() ? Math.max(in.upTo(Versions.CURRENT), Versions.PREVIOUS) : Versions.PREVIOUS);
     }
 
     public static void expectFormat(ByteReader in, int format, String what) {

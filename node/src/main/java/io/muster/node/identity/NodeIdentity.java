@@ -31,6 +31,7 @@ public record NodeIdentity(int node, ClusterMap map) {
 
     /** Creates this node's part of a new cluster. It is the only way that an empty replica ever counts. */
     public void found(Store store) {
+        ClusterVersion.save(store, map.clusterVersion());
         int[] ids = map.groupIds();
         for (int i = 0; i < ids.length; i++) {
             List<Integer> voters = map.nodesOf(ids[i]);
@@ -38,7 +39,8 @@ public record NodeIdentity(int node, ClusterMap map) {
                 int end = i + 1 < ids.length ? ids[i + 1] : ids[i] + 1;
                 store.saveRecord(
                         ids[i],
-                        GroupRecord.founded(end, Membership.founding(voters, 0)).encode());
+                        GroupRecord.founded(end, Membership.founding(voters, 0), map.clusterVersion())
+                                .encode());
             }
         }
         join(store);

@@ -3,7 +3,7 @@ package io.muster.node.link;
 import io.muster.protocol.ByteReader;
 import java.util.List;
 
-/** What a message between nodes is about. A packet is the sender's cluster time, where it stands in an upgrade and both ends' epochs, then messages that start with this. */
+/** What a message between nodes is about. A packet is the sender's cluster time, its cluster's version if that has been raised, where it stands in an upgrade and both ends' epochs, then messages that start with this. */
 public enum Topic {
     /** Group, replication message. */
     REPLICATION,
@@ -41,7 +41,7 @@ public enum Topic {
     PULL,
     /** A step of an upgrade's roll call. */
     UPGRADE,
-    /** Its lane, the sender's time, what the sender thinks of the link, and padding. This and the rest are no work. */
+    /** Its lane, the sender's time, what the sender thinks of the link, and padding. */
     PULSE,
     /** That time, whether the sender is fit, then for the data and the bulk lane the latest pulse and a measure of arrivals. */
     PULSE_ECHO,
@@ -62,7 +62,7 @@ public enum Topic {
     }
 
     public boolean isWork() {
-        return compareTo(PULSE) < 0;
+        return this != PULSE && this != PULSE_ECHO && this != UPLOADS && this != TESTIMONY;
     }
 
     boolean passesJunctions() {
@@ -72,7 +72,7 @@ public enum Topic {
         };
     }
 
-    @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.
+    @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes, so a new topic goes last.
     public int code() {
         return ordinal();
     }

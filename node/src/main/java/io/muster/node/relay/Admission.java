@@ -17,6 +17,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.state.apply.CheckedKeys;
 import io.muster.state.apply.GoneBackMethods;
 import io.muster.state.apply.Staging;
@@ -49,6 +50,9 @@ final class Admission {
 
     private static final byte[] NOT_SERVING = Status.NOT_SENT.result("the node is starting or stopping");
     static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is not the cluster's time");
+
+    static final byte[] OUTDATED_COMMAND = Status.MALFORMED.result("the cluster is at version " + Versions.CURRENT
+            + ", so its nodes and the `muster` command must be of release " + Versions.releaseOf(Versions.CURRENT));
 
     private final RelayNode home;
     private final BatcherPort ownCalls;
@@ -88,6 +92,13 @@ final class Admission {
         }
     }
 
+    /** A node that joins, and every command that looks at the cluster, begin with the map, which an earlier release could not read. */
+    boolean isOutdatedCommand(CallView call, int highestOfClient) {
+        return isForNode(call)
+                && highestOfClient < home.clusterVersion()
+                && call.method().toString().equals("map");
+    }
+
     /** The result that turns the call back, or null if it may go on. */
     byte @Nullable [] refusal(CallView call, Role role, boolean isChained) {
         int addedByHome = role.isNode() && Staging.stages(call) ? CheckedKeys.MOST_BYTES : 0;
@@ -122,6 +133,10 @@ final class Admission {
         }
         if (!home.isServing() && !EraTable.isAskedFor(call)) { // A stopping node's last results may wait for that.
             return NOT_SERVING;
+        }
+        if (home.needsRaise(call)) { // A group would have to refuse it in the previous release's words.
+            return Status.NO_SUCH_METHOD.result(
+                    Versions.needsRaise("the method '" + call.method() + "' of type '" + call.type() + "'"));
         }
         boolean mayHaveRun = call.kind() == CallHeader.GENERATED && call.isRetry();
         if (call.argumentsLength() > home.largestCallBytes()

@@ -90,13 +90,14 @@ final class ClientFrames implements SessionHost {
             throw new MalformedException("the first frame must be a hello");
         }
         long version = in.varint();
-        if (version != Frames.VERSION) {
-            session.sayGoodbye(Status.MALFORMED, Versions.mismatch(Frames.VERSION, version));
+        if (version < Versions.PREVIOUS || version > Versions.CURRENT) {
+            session.sayGoodbye(Status.MALFORMED, Versions.mismatch(Versions.CURRENT, version));
         } else if (!session.authenticate(in.text())) {
             session.sayGoodbye(Status.DENIED, "the token is missing or wrong");
         } else {
             boolean mustMoveOn = relay.sessions.isShedding() || !home.isServing() || home.isStuck();
-            session.welcome(body -> Greeting.write(body, home, relay.random), mustMoveOn);
+            session.speakUpTo(Math.clamp(in.hasMore() ? in.varint() : version, (int) version, Versions.CURRENT));
+            session.welcome(body -> Greeting.write(body, version, home, relay.random), mustMoveOn);
             relay.sessions.setInvitable(session, true);
         }
     }

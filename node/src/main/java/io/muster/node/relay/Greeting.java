@@ -11,8 +11,9 @@ import java.util.random.RandomGenerator;
 final class Greeting {
     private Greeting() {}
 
-    static void write(ByteWriter out, RelayNode home, RandomGenerator random) {
-        out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
+    /** The client demands the version that it greeted with, whatever the highest that both speak. */
+    static void write(ByteWriter out, long version, RelayNode home, RandomGenerator random) {
+        out.varint(version).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
         writeNodes(out.varint(home.announcedTime()), home, random);
         out.text(home.address());
     }

@@ -5,6 +5,7 @@ import io.muster.placement.map.Member;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Versions;
 import java.util.List;
 
 /** The node, as its relays see it. Any thread may call these methods. */
@@ -12,6 +13,16 @@ public interface RelayNode {
     int node();
 
     String clusterId();
+
+    /** It only rises. Nothing that the previous release would misread may leave a relay while it is that release's. */
+    default int clusterVersion() {
+        return Versions.CURRENT;
+    }
+
+    /** Whether the call's method is of a later version than that. */
+    default boolean needsRaise(CallView call) {
+        return false;
+    }
 
     long nowMillis();
 

@@ -4,7 +4,6 @@ import io.muster.node.compat.Format3Calls;
 import io.muster.node.compat.OldHolds;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.status.Absence;
-import io.muster.protocol.Versions;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
@@ -230,7 +229,7 @@ final class GroupLoader {
             case FOUNDED ->
                 new Start(
                         new SnapshotHeader(LogPosition.BIRTH, record.membership()),
-                        view.states().empty(id, record.end(), Versions.PREVIOUS),
+                        view.states().empty(id, record.end(), record.version()),
                         null);
             case SPLIT -> children.remove(id);
             case NONE, SNAPSHOT, REMOVED -> null;

@@ -12,6 +12,7 @@ import io.muster.node.relay.LoneCaller;
 import io.muster.node.status.Absence;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Payload;
+import io.muster.protocol.Versions;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
 import io.muster.replication.Log;
@@ -76,6 +77,7 @@ public final class GroupReplica implements ReplicaView {
     private @Nullable Primary primary;
     private long savedIndex;
     private long savedStateBytes;
+    private int savedVersion;
     private boolean missedTick;
 
     /** What a node's replicas have in common. */
@@ -107,6 +109,7 @@ public final class GroupReplica implements ReplicaView {
         this.state = state == null ? null : groups.hold(state);
         savedIndex = log.base().index();
         savedStateBytes = stateBytes();
+        savedVersion = state == null ? Versions.CURRENT : state.view().version();
         eras = new GroupEras(outbox.replies(), this);
         applier = new EntryApplier(view, groups, shared.starts, shared.loneCaller, this, savedIndex);
         host = new GroupHost(view, store, outbox, budget, groups, trust, id, offer, record);
@@ -259,6 +262,11 @@ public final class GroupReplica implements ReplicaView {
         return savedStateBytes;
     }
 
+    /** The version of that state. No entry after it has a lower mark, unless the state is of the oldest that is served. */
+    public int savedVersion() {
+        return savedVersion;
+    }
+
     /** While this holds, the group's snapshot and log must stay on disk as they are. */
     boolean isPinned() {
         dependants.removeIf(
@@ -403,8 +411,9 @@ public final class GroupReplica implements ReplicaView {
     }
 
     /** Makes a finished snapshot of this replica's own state its base on disk. */
-    void adopt(Store.SnapshotWriter snapshot, long index, long stateBytes) {
+    void adopt(Store.SnapshotWriter snapshot, long index, long stateBytes, int version) {
         adopt(snapshot, index, true);
+        savedVersion = version;
         savedStateBytes = stateBytes;
     }
 
@@ -416,6 +425,7 @@ public final class GroupReplica implements ReplicaView {
         state = null; // Both may not fit.
         state = groups.hold(restored.get());
         savedStateBytes = stateBytes();
+        savedVersion = state.version();
         applier.index = header.position().index();
         applier.pieces.restore(header.pieces());
         eras.use(header.eras());
@@ -454,13 +464,19 @@ public final class GroupReplica implements ReplicaView {
         }
     }
 
+    /** A primary runs deployed code under its group's rules, so it waits until those are the ones that it marks entries with. */
     private void proposeOutcomes() {
         Leader leader = replica.leader();
-        if (state != null && !isBusy() && (leader == null ? !state.owesCalls() : leader.acceptsProposals())) {
+        if (state != null
+                && !isBusy()
+                && (leader == null
+                        ? !state.owesCalls()
+                        : leader.acceptsProposals()
+                                && state.version() == view.version().number())) {
             Room room = primary == null ? offer.room() : primary.room();
             byte[] outcomes = state().proposeOutcomes(leader == null ? 0 : replica.term(), room, this::wake);
             if (leader != null && outcomes != null) {
-                leader.propose(Commands.outcomes(outcomes));
+                leader.propose(Commands.outcomes(outcomes, view.version().rules()));
             }
         }
     }

@@ -97,6 +97,9 @@ final class LongCalls {
     private Payload refusalOf(CallSection offer, boolean mayFitLater) {
         Room none = mayFitLater ? Room.NONE : Room.NONE.withCapacity(0);
         return Commands.calls(
-                0, view.clock().clusterTime(), none, Payload.of(offer.bytes(), offer.offset(), offer.length()));
+                0,
+                view.clock().clusterTime(),
+                none.under(view.version().rules()),
+                Payload.of(offer.bytes(), offer.offset(), offer.length()));
     }
 }

@@ -2,6 +2,7 @@ package io.muster.node.replica;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.NodeSettings;
+import io.muster.node.identity.ClusterVersion;
 import io.muster.node.status.CommitWaits;
 import io.muster.placement.map.ClusterMap;
 import io.muster.state.api.GroupState;
@@ -18,6 +19,7 @@ public record NodeView(
         RandomGenerator random,
         GroupState.Factory states,
         FolderTrial trial,
+        ClusterVersion version,
         Executor nodeThread,
         CommitWaits commitWaits,
         Supplier<ClusterMap> map) {

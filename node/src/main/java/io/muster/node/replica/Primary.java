@@ -175,7 +175,21 @@ final class Primary {
     }
 
     void propose() {
+        raiseGroup();
         proposer.propose();
+    }
+
+    /** Only an entry can raise a group's version, and reads wait for that, as they may be of the new version's methods. */
+    private void raiseGroup() {
+        if (isBelowCluster() && proposer.lastMark() < view.version().number() && leader.acceptsProposals()) {
+            proposer.proposeGathered();
+        }
+    }
+
+    /** A trial raises its groups in its own time. */
+    private boolean isBelowCluster() {
+        return group.lazyState().version() < view.version().number()
+                && !view.trial().isOn();
     }
 
     /** A read sees the state only after a majority has confirmed, since it arrived, that this is the primary. */
@@ -196,6 +210,7 @@ final class Primary {
         while (!reads.isEmpty()
                 && !readAside
                 && group.isVouchedFor()
+                && !isBelowCluster()
                 && reads.getFirst().round() <= confirmed
                 && reads.getFirst().index() <= group.appliedIndex()) {
             Reads run = reads.getFirst();
@@ -226,6 +241,7 @@ final class Primary {
             return;
         }
 
+        raiseGroup();
         long lastIndex = group.replica.log().lastIndex();
         if (group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
             proposer.proposeGathered();
@@ -272,7 +288,7 @@ final class Primary {
     void split(int slot) {
         if (leader.isSettled() && group.canSplitAt(slot, group.replica.log().membership())) {
             proposer.proposeGathered(); // The child's clock starts from the last entry's.
-            leader.propose(Commands.split(slot));
+            leader.propose(Commands.split(slot, view.version().rules()));
         }
     }
 
@@ -320,9 +336,10 @@ final class Primary {
         return takes;
     }
 
-    /** The least that the group's replicas offer. */
+    /** The least that the group's replicas offer, under the rules that the next entry is marked with. */
     Room room() {
-        return offers.least(group.offer.room(), group.replica, heardSince());
+        return offers.least(group.offer.room(), group.replica, heardSince())
+                .under(view.version().rules());
     }
 
     /** The least that they offer the copies of an allreduce's contribution of this length. */

@@ -40,6 +40,7 @@ final class Proposer implements BulkWindow.Source {
 
     private long lastProposalAt;
     private long lastProposedIndex;
+    private int lastMark;
     private long knownCommit;
     /** From when on the group counts as stalled, if it still awaits a commit then. */
     private long stallsAt;
@@ -57,6 +58,11 @@ final class Proposer implements BulkWindow.Source {
 
     boolean hasWork() {
         return !gathered.isEmpty() || small.bytes() > 0 || bulk.bytes() > 0 || !logged.isEmpty();
+    }
+
+    /** Of the last entry of calls in this term, or 0. */
+    int lastMark() {
+        return lastMark;
     }
 
     long lastProposalAt() {
@@ -224,6 +230,7 @@ final class Proposer implements BulkWindow.Source {
     }
 
     private Payload entryOf(Room offered, Payload run) {
+        lastMark = offered.rules().version();
         return Commands.calls(takeElapsedMillis(), view.clock().clusterTime(), offered, run);
     }
 

@@ -88,7 +88,7 @@ final class ReplicaLifecycle {
         if (group.isPinned()) {
             return; // It will be told again.
         }
-        GroupRecord marker = new GroupRecord(GroupRecord.Base.REMOVED, HardState.empty(group.replica.term()), 0, proof);
+        GroupRecord marker = GroupRecord.removed(group.replica.term(), proof);
         retire(group);
         store.saveRecord(id, marker.encode());
         store.erase(id);

@@ -184,11 +184,12 @@ final class SavePolicy {
         }
     }
 
-    /** Whatever the log's size: a split's child has no snapshot of its own, and one that has shrunk wastes the disk. */
+    /** Whatever the log's size: a split's child has no snapshot of its own, a raised group must shed its old entries, and one that has shrunk wastes the disk. */
     private boolean isDue(GroupReplica group) {
         long slack = view.settings().snapshotAfterBytes() / 512;
         return group.host.base() == GroupRecord.Base.SPLIT
                 || group.wantedSavedIndex > group.savedIndex()
+                || (group.hasState() && group.savedVersion() < group.lazyState().version())
                 || (store.snapshotBytes(group.id) > 2 * group.stateBytes() + slack
                         && group.savedStateBytes() - group.stateBytes() > slack / 2 // A file also holds deployed jars.
                         && group.appliedIndex() > group.savedIndex());

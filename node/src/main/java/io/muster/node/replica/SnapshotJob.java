@@ -216,6 +216,7 @@ abstract class SnapshotJob {
     /** Makes the snapshot that a restart loads. */
     static final class Save extends ToDisk {
         private final long stateBytes = group.stateBytes();
+        private final int version = group.lazyState().version();
         private final long replayNanos = group.lazyState().replayNanos();
 
         Save(GroupReplica group, Store store) {
@@ -224,7 +225,7 @@ abstract class SnapshotJob {
 
         @Override
         void onDurable(Store.SnapshotWriter file) {
-            group.adopt(file, header.position().index(), stateBytes);
+            group.adopt(file, header.position().index(), stateBytes, version);
             group.lazyState().onSaved(replayNanos);
         }
     }

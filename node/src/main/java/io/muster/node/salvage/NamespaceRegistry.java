@@ -1,6 +1,7 @@
 package io.muster.node.salvage;
 
 import io.muster.node.wire.SystemCall;
+import io.muster.objects.compat.LogRules;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
@@ -8,7 +9,6 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Replies;
-import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 import io.muster.state.snapshot.Reconciliation;
 import java.util.List;
@@ -23,7 +23,7 @@ final class NamespaceRegistry implements Replies {
     private NamespaceRegistry() {}
 
     /** Returns the names given to namespaces that the directory had never heard of. */
-    static List<String> reconcile(GroupState directory, Reconciliation found) {
+    static List<String> reconcile(GroupState directory, Reconciliation found, LogRules rules) {
         List<long[]> generations = List.of(found.usedGenerations(), found.retiredGenerations());
         byte[] bytes = new SystemCall(
                         SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, SystemTypes.RECONCILE, generations, true)
@@ -31,7 +31,7 @@ final class NamespaceRegistry implements Replies {
                 .toArray();
         NamespaceRegistry reply = new NamespaceRegistry();
         for (long elapsedMillis : new long[] {0, PAUSE_MILLIS}) {
-            directory.allow(Room.UNLIMITED);
+            directory.follow(rules);
             directory.advance(elapsedMillis, directory.clusterTime(), Replies.NONE);
             directory.apply(new Envelope(new CallView().wrap(bytes, 0, bytes.length), 0, 0), false, reply);
             if (Values.in(reply.result) instanceof List<?> names) {

@@ -3,6 +3,7 @@ package io.muster.node.salvage;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.node.salvage.SalvageFindings.Range;
 import io.muster.node.salvage.SalvageFindings.Verdict;
+import io.muster.objects.compat.LogRules;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Versions;
@@ -46,6 +47,7 @@ public final class Salvage {
     private final Reconciliation reconciliation = new Reconciliation();
     private final Disputes disputes = new Disputes();
     private final ClusterMap map;
+    private int version = Versions.PREVIOUS;
 
     /**
      * Reads the folders, which are given by name, or throws {@link SalvageFailure}.
@@ -66,7 +68,10 @@ public final class Salvage {
         findOldCopies();
         Map<Copy, List<StoredType>> types = new HashMap<>();
         for (SurveyedFolder folder : folders) {
-            folder.survey(states, (copy, state) -> types.put(copy, Reconciliation.typesOf(state)));
+            folder.survey(states, (copy, state) -> {
+                types.put(copy, Reconciliation.typesOf(state));
+                version = Math.max(version, state.view().version());
+            });
             copies.addAll(folder.copies);
             folder.damage.forEach(damage -> remarks.add(folder.name + " is damaged: " + damage + "."));
         }
@@ -89,6 +94,11 @@ public final class Salvage {
         return map.clusterId();
     }
 
+    /** No state that is written has a higher one. */
+    public int version() {
+        return Math.max(version, map.clusterVersion());
+    }
+
     public SalvageFindings writeTo(Sink sink) throws IOException {
         List<Range> ranges = new ArrayList<>();
         List<String> renamed = List.of();
@@ -107,7 +117,7 @@ public final class Salvage {
                 best = null;
             }
             if (start == Slots.DIRECTORY) {
-                renamed = NamespaceRegistry.reconcile(state, reconciliation);
+                renamed = NamespaceRegistry.reconcile(state, reconciliation, LogRules.served(version()));
             } else {
                 reconciliation.installNewestTypes(state);
                 reconciliation.noteNamespacesOf(state);

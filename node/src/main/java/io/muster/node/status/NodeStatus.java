@@ -2,6 +2,7 @@ package io.muster.node.status;
 
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.RecordCodec;
 import io.muster.storage.disk.FileNames;
 import java.util.Collection;
@@ -12,7 +13,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * What a node says of itself.
+ * What a node says of itself. The previous release's {@code muster status} reads it as far as {@code upgrade}, so nothing up to
+ * there may change, not even by a new constant of an enum.
  *
  * @param logBytesWritten since the node started
  * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
@@ -39,8 +41,13 @@ public record NodeStatus(
         boolean slowDisk,
         List<Absence> absences,
         String codeOutage,
-        UpgradeStatus upgrade) {
+        UpgradeStatus upgrade,
+        VersionStatus versions) {
     private static final RecordCodec<NodeStatus> CODEC = new RecordCodec<>(NodeStatus.class);
+
+    /** It stands in for the components that the previous release does not send, and is otherwise never read. */
+    private static final byte[] ADDED_SINCE =
+            new RecordCodec<>(VersionStatus.class).encode(VersionStatus.OF_PREVIOUS_RELEASE);
 
     /** Whether it is short of memory or disk, and so refuses growth. */
     public boolean full() {
@@ -100,6 +107,10 @@ public record NodeStatus(
         return !outvotedCopies.isEmpty() || replicas.stream().anyMatch(ReplicaReport::differs);
     }
 
+    public boolean leavesAnyOut() {
+        return absences.stream().anyMatch(Absence::isLeftOut);
+    }
+
     public boolean leavesOut(int group) {
         return absences.stream().anyMatch(absence -> absence.group() == group && absence.isLeftOut());
     }
@@ -129,6 +140,7 @@ public record NodeStatus(
     }
 
     public static NodeStatus decode(byte[] bytes) {
-        return CODEC.read(new ByteReader(bytes));
+        return CODEC.read(
+                new ByteReader(new ByteWriter().raw(bytes).raw(ADDED_SINCE).toArray()));
     }
 }

@@ -12,6 +12,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.state.apply.CheckedKeys;
 import io.muster.state.apply.Staging;
 import java.util.ArrayList;
@@ -54,6 +55,25 @@ class AdmissionTest {
         refuse(unnamed(), "allreduce", runIn(NAMESPACE + 1));
         assertThat(home.forwarded).isEmpty();
         assertThat(answers).containsExactly(Status.FULL, Status.FULL);
+    }
+
+    @Test
+    void aRaisedClusterKeepsOnlyItsMapFromThePreviousRelease() {
+        Admission admission = home.relay.admission;
+
+        assertThat(admission.isOutdatedCommand(callOf(Operation.NODE_TYPE, "map"), Versions.PREVIOUS))
+                .isTrue();
+        assertThat(admission.isOutdatedCommand(callOf(Operation.NODE_TYPE, "map"), Versions.CURRENT))
+                .isFalse();
+        assertThat(admission.isOutdatedCommand(callOf(Operation.NODE_TYPE, "status"), Versions.PREVIOUS))
+                .isFalse();
+        assertThat(admission.isOutdatedCommand(callOf("own", "map"), Versions.PREVIOUS))
+                .isFalse();
+    }
+
+    private static CallView callOf(String type, String method) {
+        byte[] bytes = Operation.begin(unnamed(), type, "self", method).toArray();
+        return new CallView().wrap(bytes, 0, bytes.length);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.identity.GroupRecord;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Versions;
 import io.muster.replication.LogPosition;
 import io.muster.replication.Membership;
 import java.util.Arrays;
@@ -18,7 +19,13 @@ class RecordsFuzzTest {
 
     @Property(tries = 3000, seed = "1")
     void aGroupRecord(@ForAll char at, @ForAll byte value, @ForAll boolean cut) {
-        check(GroupRecord.founded(1000, VOTERS), GroupRecord::encode, GroupRecord::decode, at, value, cut);
+        check(
+                GroupRecord.founded(1000, VOTERS, Versions.CURRENT),
+                GroupRecord::encode,
+                GroupRecord::decode,
+                at,
+                value,
+                cut);
     }
 
     @Property(tries = 3000, seed = "1")

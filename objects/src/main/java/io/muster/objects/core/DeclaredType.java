@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A type given by its name, its constructor and a table of its methods.
  *
- * @param versions of the methods that not every served version has
  */
 public record DeclaredType(
         String name,
@@ -40,11 +39,6 @@ public record DeclaredType(
         allMethods.putAll(added);
         added.keySet().forEach(method -> allVersions.put(method, version));
         return new DeclaredType(name, constructor, Map.copyOf(allMethods), combiner, Map.copyOf(allVersions));
-    }
-
-    @Override
-    public int versionOf(String method) {
-        return versions.getOrDefault(method, 0);
     }
 
     @Override

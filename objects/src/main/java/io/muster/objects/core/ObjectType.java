@@ -1,5 +1,6 @@
 package io.muster.objects.core;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of live object. It knows nothing of replication, and must behave the same on every replica. */
@@ -22,9 +23,9 @@ public interface ObjectType {
     @Nullable
     Effect effectOf(String method);
 
-    /** The version that a group needs for the method, or 0 for any. A group below that does as if there were no such method. */
-    default int versionOf(String method) {
-        return 0;
+    /** The methods that not every served version has, each with its first. A group below that does as if there were no such method. */
+    default Map<String, Integer> versions() {
+        return Map.of();
     }
 
     /** A new object, as its first call finds it. */

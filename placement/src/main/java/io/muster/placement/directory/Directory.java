@@ -37,6 +37,9 @@ public final class Directory implements LiveObject {
     public static final String STAND_ASIDE = "$stand-aside";
     public static final String NOTE_OUTVOTED = "$note-outvoted";
 
+    /** {@code VERSION ROSTER}. It is logged under the earlier version, whose release lacks it, so only a pinned node may call it. */
+    public static final String RAISE = "$raise";
+
     /** {@code MAP VERSION}: the first call in a directory that version 0.1.0 forced. Only replayed. */
     static final String LEGACY_RENEW = "$renew";
 
@@ -56,6 +59,7 @@ public final class Directory implements LiveObject {
                     Map.entry(ANNOUNCE, UPDATES),
                     Map.entry(STAND_ASIDE, UPDATES),
                     Map.entry(NOTE_OUTVOTED, UPDATES),
+                    Map.entry(RAISE, UPDATES),
                     Map.entry(REPORT, UPDATES),
                     Map.entry(DECIDE, UPDATES)));
 
@@ -89,6 +93,7 @@ public final class Directory implements LiveObject {
                 case ANNOUNCE -> editForNode(edit -> edit.announce(readMember(in)), call);
                 case NOTE_OUTVOTED ->
                     editForNode(edit -> edit.noteOutvoted((int) in.integer("NODE"), in.integer("VERSION")), call);
+                case RAISE -> editForNode(edit -> edit.raise((int) in.integer("VERSION"), in.integer("ROSTER")), call);
                 case REPORT -> editForNode(edit -> report(in, edit), call);
                 case DECIDE ->
                     editForNode(edit -> edit.follow(in.integer("VERSION"), Directive.decode(in.bytes("ORDERS"))), call);

@@ -3,6 +3,7 @@ package io.muster.placement.map;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Versions;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,7 +27,9 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     /** Replicas of each group, where there are that many nodes. */
     public static final int REPLICAS = 3;
 
-    private static final int FORMAT = 1;
+    /** The format of every map up to version 6. A later one's format is its cluster's version. */
+    private static final int FORMAT_UP_TO_VERSION_6 = 1;
+
     private static final String ID_SEPARATOR = ":";
     private static final int IDS_SKIPPED_AT_RENEWAL = 1000;
 
@@ -37,6 +40,7 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
      * @param decidedAt the version that the planner's last orders made
      * @param forgottenThrough members removed in this version or earlier are no longer listed
      * @param planned whether the intended placement takes account of every member and group
+     * @param clusterVersion the version of the formats and protocols that the cluster uses
      */
     public record Header(
             String clusterId,
@@ -45,7 +49,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
             long decidedAt,
             long forgottenThrough,
             int nextNodeId,
-            boolean planned) {}
+            boolean planned,
+            int clusterVersion) {}
 
     public ClusterMap {
         membersAndRemoved = Collections.unmodifiableList(membersAndRemoved);
@@ -64,7 +69,7 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
         }
         groups.add(GroupPlacement.founded(Slots.DIRECTORY, Slots.DIRECTORY + 1, directoryVoters, 1));
         return new ClusterMap(
-                new Header(clusterId, 1, 1, 1, 0, members.getLast().id() + 1, true), members, groups);
+                new Header(clusterId, 1, 1, 1, 0, members.getLast().id() + 1, true, Versions.CURRENT), members, groups);
     }
 
     private static List<Member> admitted(List<Member> founders) {
@@ -114,6 +119,19 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     }
 
     public ClusterMap withClusterId(String id) {
+        return with(id, clusterVersion());
+    }
+
+    /** For a first map. A running cluster is raised by {@link MapEdit#raise}. */
+    public ClusterMap withClusterVersion(int clusterVersion) {
+        return with(clusterId(), clusterVersion);
+    }
+
+    public int clusterVersion() {
+        return header.clusterVersion();
+    }
+
+    private ClusterMap with(String id, int clusterVersion) {
         Header h = header;
         return new ClusterMap(
                 new Header(
@@ -123,7 +141,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
                         h.decidedAt(),
                         h.forgottenThrough(),
                         h.nextNodeId(),
-                        h.planned()),
+                        h.planned(),
+                        clusterVersion),
                 membersAndRemoved,
                 groups);
     }
@@ -290,7 +309,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     /** What a holder of that version lacks: everything, if it may list a member that has since been forgotten. */
     public byte[] changesSince(long version) {
         long since = version < header.forgottenThrough() ? 0 : version;
-        ByteWriter out = new ByteWriter().u8(FORMAT).text(header.clusterId()).varint(header.version());
+        int format = clusterVersion() == Versions.PREVIOUS ? FORMAT_UP_TO_VERSION_6 : clusterVersion();
+        ByteWriter out = new ByteWriter().u8(format).text(header.clusterId()).varint(header.version());
         out.varint(header.rosterVersion()).varint(header.decidedAt()).varint(header.forgottenThrough());
         out.varint(header.nextNodeId()).bool(header.planned()).varint(since);
         out.list(
@@ -325,7 +345,15 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     public ClusterMap renewedAt(long version) {
         int nextNodeId = header.nextNodeId() + IDS_SKIPPED_AT_RENEWAL;
         return with(
-                new Header(clusterId(), version, version, version, version, nextNodeId, header.planned()),
+                new Header(
+                        clusterId(),
+                        version,
+                        version,
+                        version,
+                        version,
+                        nextNodeId,
+                        header.planned(),
+                        clusterVersion()),
                 List.of(),
                 groups.stream().map(group -> group.replanned(version)).toList());
     }
@@ -359,10 +387,18 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
 
     private static Header readHeader(ByteReader in) {
         int format = in.u8();
-        if (format != FORMAT) {
-            throw new MalformedException("the cluster map has format " + format + ", but this version reads " + FORMAT);
+        if (format != FORMAT_UP_TO_VERSION_6 && format != Versions.CURRENT) {
+            throw new MalformedException("the cluster map has format " + format + ", which this release does not read");
         }
-        return new Header(in.text(), in.varint(), in.varint(), in.varint(), in.varint(), in.natural(), in.bool());
+        return new Header(
+                in.text(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.natural(),
+                in.bool(),
+                Math.max(format, Versions.PREVIOUS));
     }
 
     private static <T> List<T> merge(List<T> old, Collection<T> changed, ToIntFunction<T> id) {

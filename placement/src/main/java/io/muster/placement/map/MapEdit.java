@@ -2,6 +2,7 @@ package io.muster.placement.map;
 
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Status;
+import io.muster.protocol.Versions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -21,17 +22,19 @@ public final class MapEdit {
     private int nextNodeId;
     private boolean planned;
     private boolean decided;
+    private int clusterVersion;
 
     public MapEdit(ClusterMap base) {
         this.base = base;
         version = base.version() + 1;
         nextNodeId = base.header().nextNodeId();
         planned = base.header().planned();
+        clusterVersion = base.clusterVersion();
     }
 
     /** The next version, or the same map if nothing changed. */
     public ClusterMap result() {
-        if (members.isEmpty() && groups.isEmpty() && !decided) {
+        if (members.isEmpty() && groups.isEmpty() && !decided && clusterVersion == base.clusterVersion()) {
             return base;
         }
         ClusterMap.Header old = base.header();
@@ -42,8 +45,16 @@ public final class MapEdit {
                 decided ? version : old.decidedAt(),
                 members.isEmpty() ? old.forgottenThrough() : forgettable(),
                 nextNodeId,
-                planned);
+                planned,
+                clusterVersion);
         return base.with(header, members.values(), groups.values());
+    }
+
+    /** Every member of that roster has been seen to be pinned to the version. */
+    public void raise(int toVersion, long roster) {
+        if (toVersion == Versions.CURRENT && roster == base.header().rosterVersion()) {
+            clusterVersion = toVersion;
+        }
     }
 
     /** Returns the node's id. */

@@ -4,12 +4,14 @@ import io.muster.client.Muster;
 import io.muster.node.status.Latencies;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.Pressure;
+import io.muster.node.status.VersionStatus;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Status;
 import io.muster.state.core.Slots;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -38,6 +40,7 @@ final class Metrics {
         Monitor.Look look = monitor.look();
         metrics.addTraffic(monitor.traffic());
         metrics.addNode(look);
+        metrics.addVersions(look.status().versions());
         metrics.addLatencies(look.latencies());
         metrics.gauge("client_connections", "Clients' open connections.", monitor.clientConnections.getAsInt());
         HistogramSnapshot rounds = monitor.rounds().collect(clients);
@@ -109,6 +112,20 @@ final class Metrics {
                                         .count(),
                                 label(state))))
                 .register(registry);
+    }
+
+    private void addVersions(VersionStatus versions) {
+        Info.builder()
+                .name("muster_node_info")
+                .help("The release that the node runs.")
+                .labelNames("release")
+                .register(registry)
+                .addLabelValues(versions.release());
+        gauge("cluster_version", "The version of the formats and protocols that the cluster uses.", versions.cluster());
+        gauge(
+                "old_replicas",
+                "Replicas with entries or a snapshot of an earlier version than that.",
+                versions.oldReplicas());
     }
 
     private void addLatencies(Latencies latencies) {

@@ -5,6 +5,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Versions;
 import io.muster.server.net.Address;
 
 /**
@@ -12,9 +13,12 @@ import io.muster.server.net.Address;
  * its bytes. A packet of no bytes says that the sender is closing an idle link.
  *
  * @param address where the sender listens
+ * @param highest the highest version that the sender speaks. It comes last, where the previous release ignores it
  */
-public record PeerHello(String clusterId, int from, int to, Lane lane, Address address) {
-    private static final int VERSION = 6;
+public record PeerHello(String clusterId, int from, int to, Lane lane, Address address, int highest) {
+    public PeerHello(String clusterId, int from, int to, Lane lane, Address address) {
+        this(clusterId, from, to, lane, address, Versions.CURRENT);
+    }
 
     /** Reads a frame whose type is {@link Frames#PEER_HELLO}. */
     public static PeerHello decode(byte[] frame, int length) {
@@ -23,15 +27,20 @@ public record PeerHello(String clusterId, int from, int to, Lane lane, Address a
             throw new MalformedException("this is not Muster's protocol");
         }
         long version = in.varint();
-        if (version != VERSION) {
-            throw new MalformedException(
-                    "one node speaks version " + VERSION + " of the protocol between nodes, and the other version "
-                            + version + ": stop all nodes, and start them with the same release");
+        if (version < Versions.PREVIOUS || version > Versions.CURRENT) {
+            throw new MalformedException("one node speaks version " + Versions.CURRENT
+                    + " of the protocol between nodes, and the other version " + version
+                    + ": stop all nodes, and start them with the same release");
         }
         Lane[] lanes = Lane.values();
         try {
             return new PeerHello(
-                    in.text(), in.natural(), in.natural(), lanes[in.upTo(lanes.length - 1)], Address.parse(in.text()));
+                    in.text(),
+                    in.natural(),
+                    in.natural(),
+                    lanes[in.upTo(lanes.length - 1)],
+                    Address.parse(in.text()),
+                    in.hasMore() ? in.natural() : (int) version);
         } catch (IllegalArgumentException e) {
             throw new MalformedException("a node's address must be HOST:PORT");
         }
@@ -41,8 +50,12 @@ public record PeerHello(String clusterId, int from, int to, Lane lane, Address a
     public byte[] encode() {
         ByteWriter out = new ByteWriter();
         int begun = Frames.begin(out, Frames.PEER_HELLO);
-        out.i32(Frames.MAGIC).varint(VERSION).text(clusterId).varint(from).varint(to);
-        out.varint(lane.ordinal()).text(address.toString()).endSection(begun);
+        out.i32(Frames.MAGIC)
+                .varint(Frames.VERSION)
+                .text(clusterId)
+                .varint(from)
+                .varint(to);
+        out.varint(lane.ordinal()).text(address.toString()).varint(highest).endSection(begun);
         return out.toArray();
     }
 }

@@ -5,6 +5,7 @@ import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.placement.map.Member;
 import io.muster.protocol.Payload;
+import io.muster.protocol.Versions;
 import io.muster.server.net.Address;
 import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +53,12 @@ public final class PeerNetwork implements Network {
         void sighted(int peer, String address);
     }
 
-    /** Who this node is to its peers, and how it and they prove that. */
-    public record Identity(String clusterId, int node, Address address, Security security) {}
+    /**
+     * Who this node is to its peers, and how it and they prove that.
+     *
+     * @param leastVersion that a peer must speak. Any thread may ask
+     */
+    public record Identity(String clusterId, int node, Address address, Security security, IntSupplier leastVersion) {}
 
     /**
      * What the links may hold, and when one is given up.
@@ -281,7 +287,11 @@ public final class PeerNetwork implements Network {
             return self.address() + " is node " + self.node() + ", so node " + hello.from() + " cannot reach node "
                     + hello.to() + " there";
         }
-        return null;
+        return isTooOld(hello) ? Versions.REFUSAL_OF_PREVIOUS_RELEASE : null;
+    }
+
+    private boolean isTooOld(PeerHello hello) {
+        return hello.highest() < self.leastVersion().getAsInt();
     }
 
     /** Takes over a connection, from the thread that read its greeting. The peer sends no more until we answer. */
@@ -305,7 +315,7 @@ public final class PeerNetwork implements Network {
 
     /** A greeting that was not for this node still tells where its sender is. Any thread may call it. */
     public void noticeRefused(PeerHello hello) {
-        if (hello.clusterId().equals(self.clusterId())) {
+        if (hello.clusterId().equals(self.clusterId()) && !isTooOld(hello)) {
             thread.execute(
                     () -> receiver().sighted(hello.from(), hello.address().toString()));
         }

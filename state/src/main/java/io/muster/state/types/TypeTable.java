@@ -36,7 +36,7 @@ public final class TypeTable {
      *
      * @param deletes whether the group itself runs it, to remove the object
      * @param alwaysHasRoom whether it runs on a full node all the same, as it may be what frees room
-     * @param version see {@link ObjectType#versionOf}
+     * @param version the first that has it, or 0 if all that are served do
      */
     public record Method(
             ObjectType type,
@@ -222,7 +222,13 @@ public final class TypeTable {
         }
         boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(TurnCalls.CHECKPOINT_TYPE);
         Method method = new Method(
-                found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom, found.type.versionOf(name));
+                found.type,
+                name,
+                call.method().toArray(),
+                effect,
+                deletes,
+                alwaysHasRoom,
+                found.type.versions().getOrDefault(name, 0));
         if (found.methods.length < MAX_REMEMBERED_METHODS) {
             found.methods = Arrays.copyOf(found.methods, found.methods.length + 1);
             found.methods[found.methods.length - 1] = method;

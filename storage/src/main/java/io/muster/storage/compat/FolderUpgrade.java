@@ -3,17 +3,19 @@ package io.muster.storage.compat;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.protocol.Payload;
+import io.muster.protocol.Versions;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.DiskFullException;
 import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.Framing;
 import io.muster.storage.disk.UnusableFolderException;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Opens a folder for its store, on {@link FolderTrial} if it is an earlier release's. */
+/** Opens a folder for its store, on {@link FolderTrial} if it has one of the formats 1 to 5. Later ones are opened in place. */
 public final class FolderUpgrade implements FolderTrial {
     private final Disk folder;
     private final Consumer<IOException> onFailure;
@@ -43,7 +45,7 @@ public final class FolderUpgrade implements FolderTrial {
         if (log != null
                 && log.isOfEarlierRelease()
                 && (log.isNewest() || saved == null || saved.isOfEarlierRelease())) {
-            requireNoTrialOfFormat5(log);
+            requireNoEarlierTrial(log);
             format = log.format();
             lastOldSegment = log.segment();
             trial = UpgradeTraces.trialOf(log, files);
@@ -54,18 +56,25 @@ public final class FolderUpgrade implements FolderTrial {
             overlay = new TrialDisk(folder);
             return;
         }
-        if (!files.after(files.prefix()).isEmpty()) {
-            files.finishCommit();
+        for (TrialFiles left : List.of(
+                files, requireNonNull(TrialFiles.ofEarlierReleases(folder).get(Versions.PREVIOUS)))) {
+            if (!left.after(left.prefix()).isEmpty()) {
+                left.finishCommit();
+            }
         }
         verdict = saved == null ? null : saved.bytes();
     }
 
     /** Another node may have committed it, and would take this folder without it for an old copy. */
-    private void requireNoTrialOfFormat5(UpgradeTraces.LogEnd log) throws IOException {
-        if (UpgradeTraces.trialOf(log, TrialFiles.ofFormat5(folder)) != 0) {
-            throw new UnusableFolderException(
-                    "its upgrade to release 0.5.0 is unfinished. Finish that with 0.5.0 on all nodes first. If no"
-                            + " node's folder has a file whose name ends in upgrade-verdict, you may instead delete the trial-* files in all of them");
+    private void requireNoEarlierTrial(UpgradeTraces.LogEnd log) throws IOException {
+        for (var earlier : TrialFiles.ofEarlierReleases(folder).entrySet()) {
+            if (UpgradeTraces.trialOf(log, earlier.getValue()) != 0) {
+                String release = Versions.releaseOf(earlier.getKey());
+                throw new UnusableFolderException(
+                        "its upgrade to release " + release + " is unfinished. Finish that with " + release
+                                + " on all nodes first. If no"
+                                + " node's folder has a file whose name ends in upgrade-verdict, you may instead delete the trial-* files in all of them");
+            }
         }
     }
 
@@ -84,10 +93,9 @@ public final class FolderUpgrade implements FolderTrial {
         return lastOldSegment;
     }
 
-    /** Each release so far has had a format of its own. */
     @Override
     public String earlierRelease() {
-        return "0." + format + ".0";
+        return Versions.releaseOf(format);
     }
 
     @Override
@@ -113,7 +121,7 @@ public final class FolderUpgrade implements FolderTrial {
         try {
             disk().delete(UpgradeTraces.VERDICT); // An earlier upgrade's must stay as it is until the commit.
             try (var opened = disk().open(UpgradeTraces.VERDICT)) {
-                FrameWriter file = FrameWriter.begin(opened, trial);
+                FrameWriter file = FrameWriter.begin(opened, trial, Framing.VERSION);
                 file.write(Payload.of(decided));
                 file.sync();
             }

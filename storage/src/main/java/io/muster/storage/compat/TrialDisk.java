@@ -5,6 +5,7 @@ import static io.muster.protocol.Invariants.invariant;
 import io.muster.protocol.Payload;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
+import io.muster.storage.disk.Framing;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,12 @@ final class TrialDisk implements Disk {
             old.clear();
             committed = true;
         }
+    }
+
+    /** The commit renames one segment, which every earlier release must refuse. */
+    @Override
+    public int leastLogFormat() {
+        return Framing.VERSION;
     }
 
     private String realName(String name) {

@@ -5,6 +5,9 @@ import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.Framing;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The files that a trial keeps beside an earlier release's, which ignores or deletes them. Their names have the trial's format,
@@ -19,8 +22,9 @@ record TrialFiles(Disk disk, String prefix) {
         this(disk, ANY + Framing.VERSION + "-");
     }
 
-    static TrialFiles ofFormat5(Disk disk) {
-        return new TrialFiles(disk, ANY);
+    /** Those of the earlier releases that had trials, by their formats. */
+    static SortedMap<Integer, TrialFiles> ofEarlierReleases(Disk disk) {
+        return new TreeMap<>(Map.of(5, new TrialFiles(disk, ANY), 6, new TrialFiles(disk, ANY + "6-")));
     }
 
     /** Before the name of a file that the trial has written. */

@@ -7,6 +7,7 @@ import io.muster.storage.disk.FilePosition;
 import io.muster.storage.disk.FrameScanner;
 import io.muster.storage.disk.LastFrame;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,10 @@ public record UpgradeTraces(Disk folder) {
 
     @Nullable
     TrialFiles commitCutShort() throws IOException {
-        for (TrialFiles files : List.of(new TrialFiles(folder), TrialFiles.ofFormat5(folder))) {
+        List<TrialFiles> all =
+                new ArrayList<>(TrialFiles.ofEarlierReleases(folder).values());
+        all.add(new TrialFiles(folder));
+        for (TrialFiles files : all.reversed()) {
             Verdict unmoved = read(files.written() + VERDICT);
             LogEnd log = unmoved == null ? null : logEnd();
             if (unmoved != null && log != null && log.format == unmoved.format) {

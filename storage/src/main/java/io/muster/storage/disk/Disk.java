@@ -21,6 +21,11 @@ public interface Disk {
     /** Opens a file, and creates it if it is missing. */
     Handle open(String name) throws IOException;
 
+    /** The lowest format that a new segment may have. */
+    default int leastLogFormat() {
+        return Framing.UNPINNED_VERSION;
+    }
+
     /** The same for a file that is synced often and seldom read. A write may also turn up to 4 KiB after it to zeros. */
     default Handle openLog(String name) throws IOException {
         return open(name);

@@ -61,8 +61,9 @@ public final class FrameScanner {
         return version;
     }
 
+    /** Whether its release is too early to serve beside this one, so that its folder must go on trial. */
     public boolean isOfEarlierRelease() {
-        return version < Framing.VERSION;
+        return version < Framing.UNPINNED_VERSION;
     }
 
     public FilePosition skipToEnd() throws IOException {

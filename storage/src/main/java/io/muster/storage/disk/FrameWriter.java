@@ -30,7 +30,11 @@ public final class FrameWriter implements Closeable {
 
     /** Starts a file, over whatever it held. */
     public static FrameWriter begin(Disk.Handle file, long salt) throws IOException {
-        ByteWriter preamble = preamble(Framing.VERSION, salt);
+        return begin(file, salt, Framing.UNPINNED_VERSION);
+    }
+
+    public static FrameWriter begin(Disk.Handle file, long salt, int version) throws IOException {
+        ByteWriter preamble = preamble(version, salt);
         file.write(0, preamble.array(), preamble.size());
         return new FrameWriter(file, new FilePosition(salt, preamble.size()));
     }

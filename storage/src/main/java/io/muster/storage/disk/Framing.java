@@ -1,6 +1,7 @@
 package io.muster.storage.disk;
 
 import io.muster.protocol.LittleEndian;
+import io.muster.protocol.Versions;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 
@@ -11,8 +12,11 @@ import java.util.zip.CRC32C;
 public final class Framing {
     static final int MAGIC = 0x5254534d; // "MSTR"
 
-    /** Version 2 has the same frames. It keeps version 1's release from replaying entries that it would misread. */
-    public static final int VERSION = 6;
+    /** Every version has the same frames. A segment's version keeps earlier releases from replaying entries that they would misread. */
+    public static final int VERSION = Versions.CURRENT;
+
+    /** A folder of this version is opened in place, and stays so until it is pinned. Files other than segments keep it for good. */
+    public static final int UNPINNED_VERSION = Versions.PREVIOUS;
 
     static final int OLDEST_VERSION = 1;
 

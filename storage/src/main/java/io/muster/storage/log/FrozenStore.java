@@ -4,6 +4,7 @@ import io.muster.protocol.Payload;
 import io.muster.storage.Store;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FilePosition;
+import io.muster.storage.disk.Framing;
 import java.util.List;
 import java.util.Set;
 
@@ -98,6 +99,14 @@ public final class FrozenStore implements Store {
 
     @Override
     public void rollLog() {}
+
+    @Override
+    public void raiseFormat(int format) {}
+
+    @Override
+    public int format() {
+        return Framing.VERSION;
+    }
 
     @Override
     public Spool beginSpool() {

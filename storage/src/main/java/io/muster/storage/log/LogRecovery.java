@@ -161,7 +161,9 @@ final class LogRecovery {
         long timesCopied =
                 state.origin().timesCopiedOn(disk, files, state.logIndex().segment());
         segments.inherit(state.neededSegments(), state.end(), timesCopied);
-        segments.start(state.logIndex().roll(next), state.logIndex().shelves());
+        byte[] version = state.logIndex().records().get(Store.VERSION_KEY);
+        int format = Math.max(Math.max(disk.leastLogFormat(), scan.highestFormat()), version == null ? 0 : version[0]);
+        segments.start(state.logIndex().roll(next), state.logIndex().shelves(), format);
         deleteAll(name -> FileNames.isNewest(name) && !name.equals(FileNames.newest(next)));
     }
 

@@ -37,6 +37,7 @@ final class LogScan {
     private long lastFrameOffset;
     private boolean endsInBrokenFrame;
     private boolean endsInEarlierFormat;
+    private int highestFormat;
     private @Nullable String damage;
 
     LogScan(Disk disk, List<String> files, @Nullable Mark mark) throws IOException {
@@ -101,6 +102,7 @@ final class LogScan {
                 return;
             }
             Replay chain = chainFor(head);
+            highestFormat = Math.max(highestFormat, frames.version());
             endsInEarlierFormat = frames.isOfEarlierRelease();
             if (endsInEarlierFormat) {
                 UpgradedFrom.note(frames.version(), chain.logIndex().records());
@@ -163,6 +165,11 @@ final class LogScan {
     /** Only a mark can tell a last frame that a crash tore from one that was acknowledged and has rotted since. */
     boolean mayHaveLostItsEnd() {
         return endsInBrokenFrame && (mark == null || !latestWholeState().covers(mark));
+    }
+
+    /** Of the segments that can be read, or 0. */
+    int highestFormat() {
+        return highestFormat;
     }
 
     boolean endsInEarlierFormat() {

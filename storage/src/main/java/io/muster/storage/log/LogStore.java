@@ -46,6 +46,10 @@ public final class LogStore implements Store {
     /** Once a later write is synced, all segments but the newest have been sealed. */
     private long writtenAtRoll;
 
+    /** Of the last segment that the writer was asked for. */
+    private int rolledFormat;
+
+    private int wantedFormat;
     private long spools;
     private boolean shelving;
     private long refusedShelfBytes;
@@ -73,6 +77,7 @@ public final class LogStore implements Store {
             Contents contents = recovery.resume(segments);
             outvoted.look();
             timesCopied = segments.timesCopied();
+            rolledFormat = wantedFormat = segments.format();
             writer = new LogWriter(segments, workers, this::onSynced);
             return contents;
         } catch (IOException e) {
@@ -202,15 +207,27 @@ public final class LogStore implements Store {
         flushAndRollAt(1);
     }
 
+    @Override
+    public void raiseFormat(int format) {
+        wantedFormat = Math.max(wantedFormat, format);
+    }
+
+    @Override
+    public int format() {
+        return writer().durableFormat();
+    }
+
     private void flushAndRollAt(long segmentBytes) {
         if (!unflushed.isEmpty()) {
             writer().submit(new LogWriter.Flush(unflushed, obsoleteFiles, new Progress(written, writtenBytes)));
             unflushed = new ArrayList<>();
             obsoleteFiles = new ArrayList<>();
         }
-        if (logIndex.changeBytes() >= segmentBytes) {
+        if (logIndex.changeBytes() >= segmentBytes || wantedFormat > rolledFormat) {
+            rolledFormat = wantedFormat;
             writtenAtRoll = written;
-            writer().submit(new LogWriter.Roll(logIndex.roll(logIndex.segment() + 1), logIndex.shelves()));
+            writer().submit(new LogWriter.Roll(
+                    logIndex.roll(logIndex.segment() + 1), logIndex.shelves(), rolledFormat));
         }
     }
 

@@ -27,7 +27,7 @@ final class LogWriter {
     /** Changes that are kept or lost together, and the files that are not needed once they are kept. */
     record Flush(List<Change> changes, List<String> obsoleteFiles, Progress progress) implements Job {}
 
-    record Roll(LogCheckpoint checkpoint, List<Shelf> shelves) implements Job {}
+    record Roll(LogCheckpoint checkpoint, List<Shelf> shelves, int format) implements Job {}
 
     private final Segments segments;
     private final WriterThreads workers;
@@ -53,6 +53,10 @@ final class LogWriter {
     void submit(Job job) {
         jobs.add(job);
         wake();
+    }
+
+    int durableFormat() {
+        return segments.format();
     }
 
     void lookAtFreeSpaceSoon() {
@@ -86,7 +90,7 @@ final class LogWriter {
         switch (flushes.isEmpty() ? jobs.peek() : flushes.getFirst()) {
             case null -> rest(); // The job that woke us went into the last frame.
             case Roll roll -> {
-                segments.start(roll.checkpoint(), roll.shelves());
+                segments.start(roll.checkpoint(), roll.shelves(), roll.format());
                 jobs.remove();
                 rest();
             }

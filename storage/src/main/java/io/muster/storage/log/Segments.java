@@ -43,6 +43,7 @@ final class Segments {
     private @Nullable FrameWriter current;
     private FilePosition syncedEnd = FilePosition.NOWHERE;
     private long timesCopied;
+    private volatile int format;
 
     Segments(
             Disk disk,
@@ -67,6 +68,11 @@ final class Segments {
         timesCopied = copies;
     }
 
+    /** Of the newest durable segment. Any thread may ask. */
+    int format() {
+        return format;
+    }
+
     /** See {@link FileOrigin}. */
     long timesCopied() {
         return timesCopied;
@@ -78,26 +84,29 @@ final class Segments {
     }
 
     /** Ends the current segment, all of which is synced, and durably starts the next. */
-    void start(LogCheckpoint checkpoint, List<Shelf> shelves) throws IOException {
+    void start(LogCheckpoint checkpoint, List<Shelf> shelves, int nextFormat) throws IOException {
         if (!live.contains(checkpoint.segment())) { // Or else a full disk has cut an earlier try short.
-            FrameWriter next = create(checkpoint, shelves);
+            FrameWriter next = create(checkpoint, shelves, nextFormat);
+            format = nextFormat;
             disk.delete(FileNames.newest(checkpoint.segment() - 1));
+
             if (current != null) {
                 seal(current);
             }
             current = next;
             live.addLast(checkpoint.segment());
             raiseMark(next.end());
+            disk.syncDirectory(); // Or a power loss could undo the deletion, and an older copy pass for this folder.
         }
         identity.onDurable(checkpoint);
         retireBefore(checkpoint.firstSegment());
     }
 
-    private FrameWriter create(LogCheckpoint checkpoint, List<Shelf> shelves) throws IOException {
+    private FrameWriter create(LogCheckpoint checkpoint, List<Shelf> shelves, int nextFormat) throws IOException {
         String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.getLast();
         Disk.Handle file = disk.openLog(scratch);
         try {
-            var next = FrameWriter.begin(file, Framing.randomNonZero(salts));
+            var next = FrameWriter.begin(file, Framing.randomNonZero(salts), nextFormat);
             ByteWriter head = new ByteWriter();
             FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
             new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head);

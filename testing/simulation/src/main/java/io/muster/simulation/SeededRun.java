@@ -58,9 +58,14 @@ public final class SeededRun {
     /** The contests for leases have dice of their own, so that a seed can be run both with them and without. */
     private static final long LEASES_SALT = 712L << 32;
 
+    /** So has the draw of a cluster that the previous release founded. */
+    private static final long UPGRADE_SALT = 607L << 32;
+
     private final World world;
     private final Dice dice;
     private final Dice leasesDice;
+    private final Dice upgradeDice;
+    private final boolean finishesUpgrade;
     private final boolean hasLeases;
     private final boolean endsWithRestore;
 
@@ -89,6 +94,12 @@ public final class SeededRun {
         leasesDice = new Dice(seed + LEASES_SALT);
         hasLeases = leasesDice.chance(0.25) != otherWay;
         setup = Setup.draw(dice);
+        upgradeDice = new Dice(seed + UPGRADE_SALT);
+        boolean beginsAtPreviousVersion = upgradeDice.chance(0.4) && backup == null;
+        finishesUpgrade = beginsAtPreviousVersion && upgradeDice.chance(0.8);
+        if (beginsAtPreviousVersion) {
+            setup.beginAtPreviousVersion();
+        }
         Dice memoryDice = new Dice(~seed);
         shortOfMemory = memoryDice.chance(0.15) && backup == null;
         if (shortOfMemory) {
@@ -147,6 +158,9 @@ public final class SeededRun {
         } else {
             workloads.add(new Restoration(cluster, backup));
         }
+        if (finishesUpgrade) {
+            world.after(upgradeDice.nextLong(turmoil), cluster.operator()::finishUpgrade);
+        }
         auditRegularly();
         world.runFor(dice.nextLong(500 * MILLISECOND));
         Nemesis nemesis = new Nemesis(cluster, favoured);
@@ -193,6 +207,9 @@ public final class SeededRun {
         await(
                 "the proof of every copied folder",
                 () -> cluster.members().stream().noneMatch(Machine::runsOnUnprovenCopy));
+        if (finishesUpgrade) {
+            await("the end of the upgrade", cluster.operator()::isUpgradeFinished);
+        }
         cluster.compareReplicas();
         if (endsWithRestore) {
             nemesis.dismissOperator();

@@ -11,6 +11,7 @@ import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.Versions;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
@@ -55,6 +56,7 @@ public final class Machine {
     private boolean copies;
     private boolean upgrading;
     private boolean runsEarlierRelease;
+    private boolean hasBeenOnTrial;
     private FolderTrial trial = FolderTrial.NONE;
     private long hiddenFromClientsUntil;
     private long wallClockError;
@@ -305,7 +307,15 @@ public final class Machine {
         }
         FolderUpgrade upgrade = new FolderUpgrade(drive.disk(), dice, this::diskFailed);
         trial = upgrade;
+        hasBeenOnTrial |= upgrade.isOn();
         return upgrade.disk();
+    }
+
+    /** Whether anything has happened that may raise its cluster's version. */
+    boolean mayBeRaised() {
+        return cluster.setup().firstVersion == Versions.CURRENT
+                || cluster.operator().hasAskedToRaise()
+                || cluster.machines().stream().anyMatch(machine -> machine.hasBeenOnTrial);
     }
 
     FolderTrial trial() {

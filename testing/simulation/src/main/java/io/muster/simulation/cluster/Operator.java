@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
+import io.muster.node.Node;
+import io.muster.node.status.NodeStatus;
+import io.muster.node.status.UpgradeStep;
 import io.muster.placement.directory.Joining;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Violation;
@@ -16,16 +21,21 @@ import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Changes a cluster by the same calls as the command line, and insists until each has an answer. */
 public final class Operator {
 
+    private static final long UPGRADE_POLL = 100 * MILLISECOND;
+
     private final Cluster cluster;
     private int underWay;
+    private boolean hasAskedToRaise;
 
     Operator(Cluster cluster) {
         this.cluster = cluster;
@@ -75,6 +85,64 @@ public final class Operator {
         cluster.world().count(machine, "disk vouched for");
         running.execute(() -> running.node().trustDisk(Set.copyOf(health.absentWitnesses())));
         return true;
+    }
+
+    /** Takes the steps of {@code muster upgrade finish} until it is done, and does not give up when it is blocked. */
+    public void finishUpgrade() {
+        switch (nextStepOfUpgrade()) {
+            case UpgradeStep.Pin pin ->
+                pin.members()
+                        .forEach(member -> tell(member, node -> node.version().pin()));
+            case UpgradeStep.Raise raise ->
+                tell(raise.through(), node -> {
+                    if (node.version().isPinned()) {
+                        hasAskedToRaise = true;
+                        node.raiseCluster(raise.roster());
+                    }
+                });
+            case UpgradeStep.Blocked _ -> cluster.world().count("operator", "upgrade blocked");
+            case UpgradeStep.Rewrite _ -> {}
+            case UpgradeStep.Done _ -> {
+                cluster.world().count("operator", "upgrade finished");
+                return;
+            }
+        }
+        cluster.world().after(UPGRADE_POLL, this::finishUpgrade);
+    }
+
+    public boolean isUpgradeFinished() {
+        return nextStepOfUpgrade() instanceof UpgradeStep.Done;
+    }
+
+    boolean hasAskedToRaise() {
+        return hasAskedToRaise;
+    }
+
+    private UpgradeStep nextStepOfUpgrade() {
+        ClusterMap map = cluster.newestMap();
+        Map<Integer, NodeStatus> statuses = new TreeMap<>();
+        for (Member member : map.members()) {
+            RunningNode running = runningAs(member);
+            if (running != null) {
+                statuses.put(member.id(), running.status());
+            }
+        }
+        return UpgradeStep.next(map, statuses);
+    }
+
+    private @Nullable RunningNode runningAs(Member member) {
+        Machine machine = cluster.findMachineAt(member.address());
+        return machine == null || machine.id() != member.id() ? null : machine.running();
+    }
+
+    /** It takes a while to get there, and so may meet another process, disk or roster than was seen. */
+    private void tell(Member member, Consumer<Node> order) {
+        cluster.world().after(UPGRADE_POLL / 2, () -> {
+            RunningNode running = runningAs(member);
+            if (running != null) {
+                running.execute(() -> order.accept(running.node()));
+            }
+        });
     }
 
     public void createNamespace(String name, Consumer<Namespace> then) {

@@ -14,6 +14,7 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.HousekeepingSettings;
 import io.muster.placement.map.Member;
 import io.muster.placement.plan.Genesis;
+import io.muster.protocol.Versions;
 import io.muster.replication.Timing;
 import io.muster.simulation.kernel.Dice;
 import io.muster.state.GroupStates;
@@ -53,6 +54,7 @@ public final class Setup {
     /** If not, the founders start as if they had already agreed on an id. */
     boolean foundersMeet;
 
+    int firstVersion = Versions.CURRENT;
     boolean keepsTwins;
     boolean hasDnsName;
 
@@ -279,7 +281,17 @@ public final class Setup {
         return this;
     }
 
+    /** As if the previous release had founded the cluster. It stays at that version until the operator finishes the upgrade. */
+    public Setup beginAtPreviousVersion() {
+        firstVersion = Versions.PREVIOUS;
+        return this;
+    }
+
     ClusterMap foundingMap() {
+        return placedGroups().withClusterVersion(firstVersion);
+    }
+
+    private ClusterMap placedGroups() {
         List<Member> founders =
                 IntStream.range(0, nodes).mapToObj(id -> member(id, id)).toList();
         if (groups == 0) {
@@ -295,7 +307,7 @@ public final class Setup {
 
     @Override
     public String toString() {
-        return nodes + " nodes, "
+        return nodes + " nodes at version " + firstVersion + ", "
                 + (groups == 0 ? "the usual groups" : groups + " groups of " + Math.min(replicas, nodes))
                 + ", network " + networkLatency / MICROSECOND + " us, disk " + diskLatency / MICROSECOND
                 + " us, drift " + clockDrift + ", " + store + ", "

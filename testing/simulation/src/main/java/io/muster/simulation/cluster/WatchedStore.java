@@ -176,6 +176,16 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public void raiseFormat(int format) {
+        store.raiseFormat(format);
+    }
+
+    @Override
+    public int format() {
+        return store.format();
+    }
+
+    @Override
     public void rollLog() {
         store.rollLog();
     }

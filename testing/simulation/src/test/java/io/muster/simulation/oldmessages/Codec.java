@@ -4,6 +4,7 @@ import io.muster.node.compat.upgrade.UpgradeMessage;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Leadership;
 import io.muster.node.status.NodeStatus;
+import io.muster.node.status.VersionStatus;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.PullMessage;
 import io.muster.placement.map.ClusterMap;
@@ -43,7 +44,14 @@ record Codec<T>(Class<T> type, Function<ByteReader, T> reader, BiConsumer<T, Byt
     static final Codec<?> WATERMARK = withOwnMethods(named("identity.Watermark"));
     static final Codec<?> TESTIMONY = withOwnMethods(named("outlier.Testimony"));
     static final Codec<?> HANDSHAKE = withRecordCodec(named("identity.Handshake"));
-    static final Codec<NodeStatus> STATUS = whole(NodeStatus.class);
+
+    /** Release 0.6.0 stops reading where the versions begin. */
+    static final Codec<NodeStatus> STATUS =
+            new Codec<>(NodeStatus.class, whole(NodeStatus.class).reader, (status, out) -> {
+                byte[] all = status.encode();
+                out.raw(all, 0, all.length - new RecordCodec<>(VersionStatus.class).encode(status.versions()).length);
+            });
+
     static final Codec<ClusterMap> MAP = whole(ClusterMap.class);
     static final Codec<?> FOUNDING = whole(named("identity.FoundingStatement"));
 

@@ -60,7 +60,7 @@ public final class Traffic {
     private static Cluster play(long seed, Function<Dice, Setup> setups, Consumer<byte[]> onPacket) {
         World world = new World(seed, null);
         Dice dice = world.newDice();
-        Setup setup = setups.apply(dice);
+        Setup setup = setups.apply(dice).beginAtPreviousVersion();
         Cluster cluster = new Cluster(world, setup);
         cluster.network().delay(packet -> {
             if (packet.bytes() != null) {

@@ -63,6 +63,10 @@ final class Salvaged {
                 .verdict();
     }
 
+    List<Integer> versions() {
+        return states.values().stream().map(state -> state.view().version()).toList();
+    }
+
     long counter(String name) {
         return ask("counter", name, "get").number();
     }

@@ -37,7 +37,10 @@ class TrialFaultsTest {
 
         @Override
         Setup setup() {
-            return new Setup(world.newDice().oneOf(3, 3, 4, 6)).groups(4, 3).logBytes(LOG_BYTES);
+            return new Setup(world.newDice().oneOf(3, 3, 4, 6))
+                    .groups(4, 3)
+                    .logBytes(LOG_BYTES)
+                    .beginAtPreviousVersion();
         }
 
         void play() {

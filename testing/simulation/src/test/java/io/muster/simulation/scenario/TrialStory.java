@@ -10,6 +10,7 @@ import io.muster.protocol.Payload;
 import io.muster.replication.HardState;
 import io.muster.replication.LogPosition;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
 import io.muster.storage.Store;
 import io.muster.storage.StoreSettings;
 import io.muster.storage.StoreThreads;
@@ -27,6 +28,11 @@ abstract class TrialStory extends Story {
 
     TrialStory(long seed) {
         super(seed);
+    }
+
+    @Override
+    Setup setup() {
+        return super.setup().beginAtPreviousVersion();
     }
 
     void stopEarlierRelease(List<Machine> machines) {
