@@ -127,6 +127,23 @@ class DamageTest {
     }
 
     @Test
+    void aCopyFromBeforeARollIsToldApartEvenIfPowerFailsJustAfterIt() {
+        for (long seed = 0; seed < 20; seed++) {
+            Machine machine = new Machine(seed, 1 << 20);
+            machine.start();
+            machine.commit(0, 1, "one");
+            long createdAt = machine.store.folderCreatedAt();
+            MemoryDisk.Copy copy = machine.disk.copy();
+            machine.roll();
+            machine.disk.losePower();
+            machine.disk.restoreInPlace(copy, true);
+
+            machine.start();
+            assertThat(machine.store.folderCreatedAt()).isNotEqualTo(createdAt);
+        }
+    }
+
+    @Test
     void losingEveryLogFileIsDamageButAnEmptyFolderIsNot() throws IOException {
         Machine machine = withThreeEntries();
         machine.disk.delete(FIRST);
