@@ -10,7 +10,7 @@
   <description>Checks, loads and runs jars of users' own types, and the kit to test them.</description>
   <properties>
     <!-- Some tests load a jar in their own JVM, which must open what CodeProcess does. -->
-    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC --add-opens=java.base/java.util=ALL-UNNAMED --add-opens=java.base/java.util.function=ALL-UNNAMED</argLine>
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC --add-opens=java.base/java.util=ALL-UNNAMED --add-opens=java.base/java.util.function=ALL-UNNAMED --add-opens=java.base/java.util.regex=ALL-UNNAMED --add-opens=java.base/java.util.stream=ALL-UNNAMED</argLine>
   </properties>
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>${project.version}</version></dependency>

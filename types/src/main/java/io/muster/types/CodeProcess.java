@@ -38,9 +38,11 @@ public final class CodeProcess implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
-            // For Reach. Deployed code may not use reflection.
+            // For Internals. Deployed code may not use reflection.
             "--add-opens=java.base/java.util=ALL-UNNAMED",
             "--add-opens=java.base/java.util.function=ALL-UNNAMED",
+            "--add-opens=java.base/java.util.regex=ALL-UNNAMED",
+            "--add-opens=java.base/java.util.stream=ALL-UNNAMED",
             // Standard output carries the replies.
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable");
@@ -112,7 +114,7 @@ public final class CodeProcess implements AutoCloseable {
 
     /** Each program has its own copy of the jar's classes. If the jar does not load, its calls fail. */
     public synchronized Program load(byte[] jar) {
-        return new Remote(++lastId, jar);
+        return new Remote(++lastId, jar, true);
     }
 
     @Override
@@ -126,10 +128,17 @@ public final class CodeProcess implements AutoCloseable {
     private final class Remote implements Program {
         private final long id;
         private final byte[] jar;
+        private final boolean keepsKinds;
 
-        Remote(long id, byte[] jar) {
+        Remote(long id, byte[] jar, boolean keepsKinds) {
             this.id = id;
             this.jar = jar;
+            this.keepsKinds = keepsKinds;
+        }
+
+        @Override
+        public Program beforeVersion7() {
+            return new Remote(id, jar, false);
         }
 
         @Override
@@ -137,6 +146,7 @@ public final class CodeProcess implements AutoCloseable {
             ByteWriter request = new ByteWriter()
                     .u8(Pipe.RUN)
                     .varint(id)
+                    .bool(keepsKinds)
                     .text(type)
                     .blob(state)
                     .text(method);

@@ -23,8 +23,8 @@ public final class CodeRunner {
 
     static final int OUT_OF_TIME = 4;
 
-    /** Well past the {@link Meter}'s limit, as decoding and the JDK's first use of a class count here. */
-    private static final Duration CPU_PER_RUN = Duration.ofSeconds(1);
+    /** Well past the {@link Meter}'s limit, as restoring, saving and the JDK's first use of a class count here. */
+    private static final Duration CPU_PER_RUN = Duration.ofSeconds(2);
 
     private static final Duration CPU_PER_LOAD = Duration.ofSeconds(10);
     private static final Duration WATCH_EVERY = Duration.ofMillis(100);
@@ -48,8 +48,7 @@ public final class CodeRunner {
         Locale.setDefault(Locale.ROOT); // So that String.format and toUpperCase give the same on every machine.
         CodeRunner runner = new CodeRunner();
         long mainThread = Thread.currentThread().threadId();
-        Meter meter = Meter.current();
-        Thread.ofPlatform().name("watchdog").daemon().start(() -> runner.watch(mainThread, meter));
+        Thread.ofPlatform().name("watchdog").daemon().start(() -> runner.watch(mainThread));
         Pipe pipe = new Pipe(new FileInputStream(FileDescriptor.in), new FileOutputStream(FileDescriptor.out));
         try {
             while (true) {
@@ -98,9 +97,10 @@ public final class CodeRunner {
         TypeJar jar = jars.get(request.varint());
         reply.bool(jar != null);
         if (jar != null) {
+            Program program = request.bool() ? jar : jar.beforeVersion7();
             String type = request.text();
             byte[] state = request.blob();
-            Program.Run run = jar.run(type, state, request.text(), request);
+            Program.Run run = program.run(type, state, request.text(), request);
             reply.bool(run.repeatable());
             writeIfAny(reply, run.result());
             writeIfAny(reply, run.state() == state ? null : run.state());
@@ -115,17 +115,15 @@ public final class CodeRunner {
     }
 
     /** The JDK's own loops are not metered, and a thread cannot be stopped, so the process is. */
-    private void watch(long thread, Meter meter) {
+    private void watch(long thread) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         Work watched = null;
-        long trials = 0;
         long cpuNanosAtStart = 0;
         while (true) {
             LockSupport.parkNanos(WATCH_EVERY.toNanos());
             long cpuNanos = threads.getThreadCpuTime(thread);
             Work current = work;
-            if (current == null || !current.equals(watched) || meter.trials() != trials) {
-                trials = meter.trials();
+            if (current == null || !current.equals(watched)) {
                 watched = current;
                 cpuNanosAtStart = cpuNanos;
             } else if (cpuNanos - cpuNanosAtStart > current.cpuLimit.toNanos()) {

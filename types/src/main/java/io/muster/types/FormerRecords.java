@@ -2,7 +2,6 @@ package io.muster.types;
 
 import io.muster.types.FieldHistory.FormerShape;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -67,15 +66,19 @@ final class FormerRecords {
         String inner = FieldLayout.isMap(shape) == value instanceof Map ? shape.substring(1) : shape;
         return switch (value) {
             case Map<?, ?> map -> changeValues(map, (_, item) -> changeRecords(inner, item, change));
-            case List<?> items ->
-                items.stream().map(item -> changeRecords(inner, item, change)).toList();
+            case List<?> list ->
+                Kinds.listLike(
+                        list,
+                        list.stream()
+                                .map(item -> changeRecords(inner, item, change))
+                                .toList());
             case null, default -> value;
         };
     }
 
     private static Map<String, @Nullable Object> changeValues(
             Map<?, ?> map, BiFunction<String, @Nullable Object, @Nullable Object> change) {
-        Map<String, @Nullable Object> changed = new LinkedHashMap<>();
+        Map<String, @Nullable Object> changed = Kinds.mapLike(map);
         map.forEach((key, value) -> changed.put((String) key, change.apply((String) key, value)));
         return changed;
     }

@@ -2,7 +2,6 @@ package io.muster.types;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds one call of deployed code, which {@link Metering} has made to report here. Each thread has its own. */
@@ -22,7 +21,6 @@ public final class Meter {
     private long cpuNanosAtStart;
     private long allocatedAtStart;
     private @Nullable String overrun;
-    private final AtomicLong trials = new AtomicLong();
 
     private Meter() {}
 
@@ -65,24 +63,13 @@ public final class Meter {
     void reset() {
         depth = 0;
         steps = 0;
-        cpuNanosAtStart = -1;
         overrun = null;
         begin();
     }
 
-    /** A new state is restored on trial with the limits of the next call, which will do the same work. */
-    void beginTrial() {
-        reset();
-        trials.incrementAndGet();
-    }
-
-    /** How many have begun. Any thread may ask. */
-    long trials() {
-        return trials.get();
-    }
-
     /** Before a method or constructor. The JVM counts what is allocated, so library calls and all arrays count too. */
     void begin() {
+        cpuNanosAtStart = -1;
         allocatedAtStart = THREADS.getCurrentThreadAllocatedBytes();
     }
 
@@ -91,11 +78,14 @@ public final class Meter {
         if (hasAllocatedTooMuch()) {
             throw stop(TOO_MUCH_MEMORY);
         }
-        // Restoring fields makes up to a hundred times their size in garbage, which must not lock a large object.
+        // Restoring and saving fields takes time, and makes up to a hundred times their size in garbage. That must not
+        // lock
+        // a large object, so only the process's watchdog bounds it.
+        cpuNanosAtStart = Long.MAX_VALUE;
         allocatedAtStart = Long.MAX_VALUE;
     }
 
-    /** The limit that was passed. It stays set, so code that catches the error gains nothing. */
+    /** Why the call was stopped. It stays set, so code that catches the error gains nothing. */
     @Nullable
     String overrun() {
         return overrun;
@@ -121,7 +111,8 @@ public final class Meter {
         return THREADS.getCurrentThreadAllocatedBytes() - allocatedAtStart > MAX_ALLOCATED_MIB << 20;
     }
 
-    private Error stop(String why) {
+    /** Fails the call, whatever its code catches. */
+    Error stop(String why) {
         overrun = why;
         return new Error(why);
     }

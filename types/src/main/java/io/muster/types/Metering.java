@@ -3,12 +3,16 @@ package io.muster.types;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -22,9 +26,15 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Rewrites one method to report its calls, loops and arrays to the {@link Meter}, and to use {@link StrictMath}. */
+/**
+ * Rewrites one method to report its calls, loops and arrays to the {@link Meter}, and to use {@link StrictMath} and {@link
+ * Sameness}.
+ */
 final class Metering implements CodeTransform {
     private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
+    private static final ClassDesc SAMENESS = ClassDesc.of(Sameness.class.getName());
+    private static final MethodTypeDesc COMPARES =
+            MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object, ConstantDescs.CD_Object);
     private static final ClassDesc MATH = ClassDesc.of(Math.class.getName());
     private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
     private static final MethodTypeDesc TAKES_DEPTH = MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_int);
@@ -33,9 +43,25 @@ final class Metering implements CodeTransform {
             "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "exp", "expm1", "log",
             "log10", "log1p", "pow", "cbrt", "hypot");
 
+    /** In these, {@code this == other} is only a short cut to the answer that equal objects get anyway. */
+    private static final Set<String> COMPARISONS = Set.of("equals", "compareTo", "compare");
+
     private final Set<Label> passed = new HashSet<>();
+
+    /** The last slot that has a parameter, if the method is one of {@link #COMPARISONS}. */
+    private final int lastComparedSlot;
+
+    /** How many of the last instructions have loaded such a parameter. */
+    private int comparedLoads;
+
     private int meter;
     private int depth;
+
+    Metering(MethodModel method) {
+        lastComparedSlot = COMPARISONS.contains(method.methodName().stringValue())
+                ? method.methodTypeSymbol().parameterCount()
+                : -1;
+    }
 
     @Override
     public void atStart(CodeBuilder code) {
@@ -48,9 +74,23 @@ final class Metering implements CodeTransform {
 
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
+        boolean isShortCut = comparedLoads >= 2;
+        if (element instanceof Instruction) {
+            comparedLoads =
+                    element instanceof LoadInstruction load && load.slot() <= lastComparedSlot ? comparedLoads + 1 : 0;
+        }
         switch (element) {
             case LabelTarget target -> passed.add(target.label());
-            case BranchInstruction jump when passed.contains(jump.target()) -> report(code, "step");
+            case BranchInstruction jump -> {
+                if (passed.contains(jump.target())) {
+                    report(code, "step");
+                }
+                if (!isShortCut && (jump.opcode() == Opcode.IF_ACMPEQ || jump.opcode() == Opcode.IF_ACMPNE)) {
+                    code.invokestatic(SAMENESS, "isSame", COMPARES)
+                            .branch(jump.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, jump.target());
+                    return;
+                }
+            }
             case ReturnInstruction _ -> report(code, "leave");
             case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ ->
                 code.invokestatic(METER, "allocate", MethodTypeDesc.of(ConstantDescs.CD_int, ConstantDescs.CD_int));

@@ -16,7 +16,7 @@ final class Pipe {
     static final int LOAD = 0;
 
     /**
-     * Request: varint id, text type, blob state, text method, and then the arguments. The reply says whether the jar is
+     * Request: varint id, whether the cluster is at version 7, text type, blob state, text method, and then the arguments. The reply says whether the jar is
      * loaded, and if so whether the run is repeatable, and has the result and the new state, each if there is one.
      */
     static final int RUN = 1;

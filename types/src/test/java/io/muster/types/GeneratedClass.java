@@ -1,27 +1,29 @@
 package io.muster.types;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
 /**
- * The source of a class with random fields. Its method {@code go(seed)} changes them at random, and shows all that the
- * manual promises of them. A lawful class does only what the manual allows, so none of its calls may be refused.
+ * The source of a class with random fields. Its method {@code go(seed)} changes them at random, and shows all that Java
+ * promises of them: contents, order, classes and whether they can be changed. A lawful class does only what the manual
+ * allows, so none of its calls may be refused. Any other now and then makes a view, shares an item or breaks an order.
  */
 final class GeneratedClass {
     static final String SHARED = """
         enum Tone { LOW, MID, HIGH }
-        record Job(long id, long[] due, List<String> tags) implements Comparable<Job> {
-            Job { if (tags.isEmpty()) throw new IllegalArgumentException("no tags"); }
-            public boolean equals(Object o) { return o instanceof Job j && j.id == id; }
-            public int hashCode() { return (int) id; }
-            public int compareTo(Job o) { return Long.compare(due[0], o.due[0]); }
-            public String toString() { return id + "@" + due[0] + tags; }
+        record Job(long due, List<String> tags) implements Comparable<Job> {
+            Job { tags = List.copyOf(tags); }
+            public int compareTo(Job o) { return Long.compare(due, o.due); }
+        }
+        record Lot(long[] due, List<String> tags) implements Comparable<Lot> {
+            Lot { if (tags.isEmpty()) throw new IllegalArgumentException("no tags"); }
+            public int compareTo(Lot o) { return Long.compare(due[0], o.due[0]); }
+            public String toString() { return due[0] + "" + tags; }
         }
         class Any {
             static Object make(Random r) {
                 int n = r.nextInt(2);
-                return switch (r.nextInt(9)) {
+                return switch (r.nextInt(12)) {
                     case 0 -> (Object) n;
                     case 1 -> (Object) (long) n;
                     case 2 -> (Object) (short) n;
@@ -30,6 +32,8 @@ final class GeneratedClass {
                     case 5 -> (Object) (n + 0.1);
                     case 6 -> new ArrayList<>(List.of(make(r), make(r)));
                     case 7 -> new TreeMap<>(Map.of("m", make(r), "z", make(r)));
+                    case 8 -> new LinkedHashMap<>(Map.of("z", make(r)));
+                    case 9 -> List.of(make(r));
                     default -> "s" + n;
                 };
             }
@@ -40,15 +44,23 @@ final class GeneratedClass {
                 return v;
             }
             static String show(Object v) {
-                if (v instanceof List<?> l) return "" + l.stream().map(Any::show).toList();
-                if (v instanceof Map<?, ?> m) return m.keySet() + show(new ArrayList<>(m.values()));
+                if (v instanceof List<?> l) return kind(l) + l.stream().map(Any::show).toList();
+                if (v instanceof Map<?, ?> m) return kind(m) + m.keySet() + show(new ArrayList<>(m.values()));
                 return v.getClass().getSimpleName() + v;
+            }
+            static String kind(Object v) {
+                try {
+                    if (v instanceof Map<?, ?> m) m.putAll(Map.of()); else ((Collection<?>) v).addAll(List.of());
+                    return v instanceof HashSet ? "HashSet" : v.getClass().getSimpleName();
+                } catch (UnsupportedOperationException e) {
+                    return "fixed";
+                }
             }
         }
         """;
 
     /** Its methods are {@code make}, {@code touch} and {@code show}, each followed by its number. */
-    private record Shape(int number, String type, boolean isComparable, boolean hasEquals) {}
+    private record Shape(int number, String type, boolean isComparable, boolean canChange) {}
 
     private enum Order {
         NONE,
@@ -56,24 +68,25 @@ final class GeneratedClass {
         SORTED
     }
 
-    private record Holder(String declared, String empty, Order order, boolean isSet) {}
+    /** A fixed one is made from an {@code ArrayList} called {@code all}. */
+    private record Holder(String declared, String made, Order order, boolean isFixed) {
+        boolean isSet() {
+            return declared.equals("Set");
+        }
+    }
 
     private static final List<Holder> HOLDERS = List.of(
             new Holder("List", "new ArrayList<>()", Order.GIVEN, false),
+            new Holder("List", "new LinkedList<>()", Order.GIVEN, false),
             new Holder("Queue", "new LinkedList<>()", Order.GIVEN, false),
             new Holder("Deque", "new ArrayDeque<>()", Order.GIVEN, false),
-            new Holder("Queue", "Collections.asLifoQueue(new ArrayDeque<>())", Order.GIVEN, false),
             new Holder("Queue", "new PriorityQueue<>(%s)", Order.SORTED, false),
-            new Holder("Set", "new HashSet<>()", Order.NONE, true),
-            new Holder("Set", "new LinkedHashSet<>()", Order.GIVEN, true),
-            new Holder("Set", "Collections.newSetFromMap(new LinkedHashMap<>())", Order.GIVEN, true),
-            new Holder("Set", "new TreeSet<>(%s)", Order.SORTED, true),
-            new Holder("Set", "Collections.newSetFromMap(new TreeMap<>(%s))", Order.SORTED, true));
-
-    private static final List<String> UNLAWFUL_SETS = List.of(
-            "Collections.newSetFromMap(new LinkedHashMap<>(4, 1, true))",
-            "Collections.newSetFromMap(new LinkedHashMap<>() { protected boolean removeEldestEntry(Map.Entry<ITEM, Boolean> e) { return size() > 2; } })",
-            "new LinkedHashSet<ITEM>().reversed()");
+            new Holder("Set", "new HashSet<>()", Order.NONE, false),
+            new Holder("Set", "new LinkedHashSet<>()", Order.GIVEN, false),
+            new Holder("Set", "new TreeSet<>(%s)", Order.SORTED, false),
+            new Holder("List", "List.copyOf(all)", Order.GIVEN, true),
+            new Holder("List", "all.stream().toList()", Order.GIVEN, true),
+            new Holder("Set", "Set.copyOf(all)", Order.NONE, true));
 
     private static final String REMOVE_AT =
             "var all = v.iterator(); for (int i = 0; i <= at; i++) all.next(); all.remove();";
@@ -90,82 +103,77 @@ final class GeneratedClass {
         name = "type" + seed;
         isLawful = seed % 2 == 0;
         random = new Random(seed * 0x9E3779B97F4A7C15L);
-        List<String> touches = new ArrayList<>(List.of("costs.replaceAll((key, cost) -> cost + 1);"));
-        if (!isLawful) {
-            touches.add(oneOf(
-                    "costs.put(r.nextLong(6), r.nextLong(4));",
-                    "costs.remove(r.nextLong(6));",
-                    "costs = new TreeMap<>(costs);"));
-        }
-        StringBuilder shown = new StringBuilder("costs");
-        for (int i = 0; i < 2; i++) {
-            Shape shape = i == 0 ? collection(2, true) : shape(3);
-            String initial = i == 0 ? "initial()" : "make" + shape.number + "(new Random(1))";
-            members.append("%s f%d = %s;\n".formatted(shape.type, i, initial));
-            touches.add("f%d = touch%d(f%1$d, r);".formatted(i, shape.number));
-            touches.add(touches.getLast());
-            shown.append(" + \" \" + show%d(f%d)".formatted(shape.number, i));
-        }
-        StringBuilder cases = new StringBuilder();
-        for (int i = 0; i < touches.size(); i++) {
-            cases.append("case %d -> { %s }\n".formatted(i, touches.get(i)));
-        }
+        Shape first = collection(2);
+        Shape second = shape(3);
         source = """
             @SharedType("%1$s") interface I%1$s { String go(long seed); }
             @SuppressWarnings("unchecked") class C%1$s implements I%1$s {
-                Map<Long, Long> costs = new TreeMap<>(Map.of(0L, 9L, 1L, 7L, 2L, 8L, 3L, 1L, 4L, 3L, 5L, 2L));
                 %2$s
+                %3$s a = make%4$d(new Random(1));
+                %5$s b = make%6$d(new Random(1)), c = make%6$d(new Random(2));
                 public String go(long seed) {
                     Random r = new Random(seed);
-                    for (int i = 0; i < 2; i++) switch (r.nextInt(%3$d)) { %4$s }
-                    return %5$s;
+                    for (int i = 0; i < 3; i++) switch (r.nextInt(13)) {
+                        case 0 -> c = %7$s;
+                        case 1, 2 -> c = touch%6$d(c, r);
+                        case 3, 4, 5, 6, 7 -> b = touch%6$d(b, r);
+                        default -> a = touch%4$d(a, r);
+                    }
+                    return show%4$d(a) + " " + show%6$d(b) + " " + show%6$d(c) + %8$s;
                 }
             }
-            """.formatted(name, members, touches.size(), cases, shown);
+            """.formatted(
+                        name,
+                        members,
+                        first.type,
+                        first.number,
+                        second.type,
+                        second.number,
+                        isLawful && second.canChange ? "make%d(r)".formatted(second.number) : "b",
+                        isLawful ? "0" : "(r.nextInt(4) == 0 && (Object) b == c)");
     }
 
     private Shape shape(int depth) {
-        return switch (depth == 0 ? 3 : random.nextInt(5)) {
-            case 0 -> map(depth);
+        return switch (depth == 0 ? 3 : random.nextInt(6)) {
+            case 0, 5 -> map(depth);
             case 1 -> record(depth);
-            case 2, 4 -> collection(depth, false);
+            case 2, 4 -> collection(depth);
             default -> leaf();
         };
     }
 
     private Shape leaf() {
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(9)) {
             case 0, 1 -> value("Long", "r.nextLong(6)");
             case 2 -> oneOf(true, false) ? value("Integer", "r.nextInt(6)") : value("Double", "r.nextInt(6) / 3.0");
-            case 3 ->
-                oneOf(true, false)
-                        ? value("String", "\"s\" + r.nextInt(6)")
-                        : value("Tone", "Tone.values()[r.nextInt(3)]");
-            case 4, 5 -> add("Object", false, true, "return Any.make(r);", "return Any.touch(v, r);", "Any.show(v)");
+            case 3 -> value("String", "\"s\" + r.nextInt(6)");
+            case 4 -> value("Tone", "Tone.values()[r.nextInt(3)]");
+            case 5 -> value("Job", "new Job(r.nextInt(6), List.of(\"t\" + r.nextInt(2)))");
+            case 6, 7 -> add("Object", false, true, "return Any.make(r);", "return Any.touch(v, r);", "Any.show(v)");
             default ->
                 add(
-                        "Job",
+                        "Lot",
                         true,
                         true,
-                        "return new Job(r.nextInt(3), new long[] {r.nextInt(9)}, new ArrayList<>(List.of(\"a\", \"b\")));",
-                        "v.due()[0] = r.nextInt(9); "
-                                + (isLawful ? "" : "if (r.nextInt(3) == 0) v.tags().removeLast(); ") + "return v;",
+                        "return new Lot(new long[] {r.nextInt(9)}, new ArrayList<>(List.of(\"a\", \"b\")));",
+                        "v.due()[0] = r.nextInt(9); " + oddly("v.tags().removeLast();") + " return v;",
                         "\"\" + v");
         };
     }
 
     private Shape value(String type, String make) {
-        return add(type, true, true, "return " + make + ";", "return " + make + ";", "\"\" + v");
+        return add(type, true, false, "return " + make + ";", "return " + make + ";", "\"\" + v");
     }
 
     private Shape record(int depth) {
         Shape inner = shape(depth - 1);
         String type = "R" + shapes;
-        members.append("record %s(%s inner, int n) {}\n".formatted(type, inner.type));
+        String check = oneOf("", type + " { Objects.requireNonNull(inner); }");
+        members.append("record %s(%s inner, int n) { %s }\n".formatted(type, inner.type, check));
         return add(
                 type,
                 false,
-                inner.hasEquals,
+                inner.canChange,
                 "return new %s(make%d(r), r.nextInt(2));".formatted(type, inner.number),
                 "return new %s(touch%d(v.inner(), r), v.n());".formatted(type, inner.number),
                 "v.n() + \":\" + show%d(v.inner())".formatted(inner.number));
@@ -173,86 +181,103 @@ final class GeneratedClass {
 
     private Shape map(int depth) {
         Shape inner = shape(depth - 1);
-        String empty = oneOf("new HashMap<>()", "new TreeMap<>()", "new TreeMap<>(Comparator.reverseOrder())");
+        String empty = oneOf(
+                "new HashMap<>()",
+                "new LinkedHashMap<>()",
+                "new TreeMap<>()",
+                "new TreeMap<>(Comparator.reverseOrder())",
+                "Map.of()");
+        boolean isFixed = empty.equals("Map.of()");
+        String odd = oneOf(
+                "return Collections.synchronizedMap(v);",
+                "var lru = new LinkedHashMap<Integer, %s>(4, 1, true); lru.putAll(new TreeMap<>(v)); return lru;"
+                        .formatted(inner.type),
+                "if (v.containsKey(9)) v.put(10, v.get(9));");
+        String touch = """
+            %s %s
+            int key = 8 + r.nextInt(4);
+            if (r.nextInt(5) == 0) v.remove(key); else v.compute(key, (k, old) -> old == null ? make%d(r) : touch%3$d(old, r));
+            return %s;
+            """.formatted(
+                isFixed ? "v = new HashMap<>(v);" : "", oddly(odd), inner.number, isFixed ? "Map.copyOf(v)" : "v");
         return add(
                 "Map<Integer, %s>".formatted(inner.type),
                 false,
-                inner.hasEquals,
-                "Map<Integer, %s> v = %s; return %s;"
-                        .formatted(inner.type, empty, oneOf("v", "Collections.synchronizedMap(v)")),
-                "v.compute(9 + r.nextInt(3), (k, old) -> old == null ? make%d(r) : touch%1$d(old, r)); return v;"
-                        .formatted(inner.number),
-                "\"\" + %s.entrySet().stream().map(e -> e.getKey() + \"=\" + show%d(e.getValue())).toList()"
-                        .formatted(empty.contains("Hash") ? "new TreeMap<>(v)" : "v", inner.number));
+                !isFixed || inner.canChange,
+                "return " + empty + ";",
+                touch,
+                "Any.kind(v) + %s.entrySet().stream().map(e -> e.getKey() + \"=\" + show%d(e.getValue())).toList()"
+                        .formatted(isFixed || empty.startsWith("new Hash") ? "new TreeMap<>(v)" : "v", inner.number));
     }
 
-    /** The first field's initial value may have a comparator that reads another field. */
-    private Shape collection(int depth, boolean isFirstField) {
+    private Shape collection(int depth) {
         Holder holder = HOLDERS.get(random.nextInt(HOLDERS.size()));
         Shape item = holder.order == Order.SORTED ? leaf() : shape(depth - 1);
-        while (holder.order == Order.SORTED ? !item.isComparable : holder.isSet && !item.hasEquals) {
+        while ((holder.order == Order.SORTED && !item.isComparable) || (isLawful && holder.isSet() && item.canChange)) {
             item = leaf();
         }
-        String comparator = oneOf("", "Comparator.<ITEM>reverseOrder()");
-        if (isFirstField && item.type.equals("Long")) {
-            comparator = oneOf(
-                    "Comparator.<Long, Long>comparing(costs::get)",
-                    "Comparator.<Long, Long>comparing(k -> costs.get(k))");
-        } else if (isFirstField && item.type.equals("Job")) {
-            comparator = oneOf("", "Comparator.<Job>comparingLong(job -> job.due()[0] / 2)");
+        String made = holder.made.formatted(oneOf("", "Comparator.<%s>reverseOrder()".formatted(item.type)));
+        if (item.type.equals("Tone") && made.equals("new TreeSet<>()")) {
+            made = "EnumSet.noneOf(Tone.class)";
         }
-        boolean isOdd = !isLawful && holder.isSet && holder.order == Order.GIVEN && oneOf(true, false);
-        String empty =
-                isOdd ? UNLAWFUL_SETS.get(random.nextInt(UNLAWFUL_SETS.size())) : holder.empty.formatted(comparator);
         String declared = oneOf(holder.declared, holder.declared, "Collection");
-        String wrapped = switch (declared) {
-            case "Queue" -> "Collections.checkedQueue(v, (Class<ITEM>) (Class<?>) Object.class)";
-            case "Deque" -> "v";
-            default -> "Collections.synchronized" + declared + "(v)";
-        };
-        String type = declared + "<" + item.type + ">";
-        String make = "%s<ITEM> v = %s; return %s;"
-                .formatted(holder.declared, empty, oneOf("v", wrapped))
-                .replace("ITEM", item.type);
-        if (isFirstField) {
-            members.append("%s initial() { %s }\n".formatted(type, make));
-        }
-        boolean isInPlace = !isLawful && holder.order == Order.SORTED;
-        boolean takesNull = empty.contains("LinkedList");
         String items = "v.stream()"
                 + (holder.order == Order.NONE
                         ? ".sorted(Comparator.comparing(y -> show%d(y)))".formatted(item.number)
                         : "");
-        String change = isInPlace ? "" : holder.order == Order.NONE ? "v.remove(x);" : REMOVE_AT;
-        String touch = """
+        String list = "List<%s> all = new ArrayList<>".formatted(item.type);
+        String touch = holder.isFixed
+                ? "%s(%s.toList()); all.add(make%d(r)); if (all.size() > 3) all.removeFirst(); return %s;"
+                        .formatted(list, items, item.number, made)
+                : touchInPlace(holder, declared, item, items);
+        return add(
+                declared + "<" + item.type + ">",
+                false,
+                !holder.isFixed || item.canChange,
+                "%s(); return %s;".formatted(list, made),
+                touch,
+                "Any.kind(v) + %s.map(x -> x == null ? null : show%d(x)).toList()".formatted(items, item.number));
+    }
+
+    private String touchInPlace(Holder holder, String declared, Shape item, String items) {
+        String view = switch (declared) {
+            case "List" -> oneOf("v.reversed()", "v.subList(0, 1)");
+            case "Set" ->
+                "v instanceof TreeSet<%s> t ? t.descendingSet() : Collections.synchronizedSet(v)".formatted(item.type);
+            case "Deque" -> "v.reversed()";
+            case "Queue" -> "Collections.asLifoQueue(new LinkedList<>(v))";
+            default -> "Collections.unmodifiableCollection(v)";
+        };
+        return """
             if (r.nextInt(3) > 0 || v.isEmpty()) { v.add(%s make%d(r)); return v; }
             int at = r.nextInt(v.size());
             %s x = %s.toList().get(at);
-            if (x != null) { %s %s(touch%2$d(x, r)); }
+            if (x != null) { %s %s v.add(touch%2$d(x, r)); }
             return v;
             """.formatted(
-                        takesNull ? "r.nextInt(4) == 0 ? null :" : "",
+                        holder.made.contains("LinkedList") ? "r.nextInt(4) == 0 ? null :" : "",
                         item.number,
                         item.type,
                         items,
-                        change,
-                        isInPlace ? "List.of" : "v.add");
-        return add(
-                type,
-                false,
-                declared.equals("List") && item.hasEquals,
-                isFirstField ? "return null;" : make,
-                touch,
-                "\"\" + %s.map(x -> x == null ? null : show%d(x)).toList()".formatted(items, item.number));
+                        oddly(oneOf(
+                                "return " + view + ";",
+                                "v.add(x); return v;",
+                                "touch%d(x, r); return v;".formatted(item.number))),
+                        holder.order == Order.NONE ? "v.remove(x);" : REMOVE_AT);
     }
 
-    private Shape add(String type, boolean isComparable, boolean hasEquals, String make, String touch, String show) {
+    /** What an unlawful class does now and then. */
+    private String oddly(String statements) {
+        return isLawful ? "" : "if (r.nextInt(4) == 0) { " + statements + " }";
+    }
+
+    private Shape add(String type, boolean isComparable, boolean canChange, String make, String touch, String show) {
         members.append("""
             static %1$s make%2$d(Random r) { %3$s }
             static %1$s touch%2$d(%1$s v, Random r) { %4$s }
             static String show%2$d(%1$s v) { return %5$s; }
             """.formatted(type, shapes, make, touch, show));
-        return new Shape(shapes++, type, isComparable, hasEquals);
+        return new Shape(shapes++, type, isComparable, canChange);
     }
 
     @SafeVarargs

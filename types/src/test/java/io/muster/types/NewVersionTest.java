@@ -124,7 +124,7 @@ class NewVersionTest {
     List<R> | List.of(r) | List<Map<String, Long>> | [{a=1}]
     Collection<R> | Set.of(r) | List<Object> | [{a=1}]
     Map<String, R> | Map.of("b", r) | Map<String, Map<String, Long>> | {b={a=1}}
-    Map<String, R> | new TreeMap<>(Map.of("b", r)).descendingMap() | Map<String, Object> | {b={a=1}}
+    Map<String, R> | new TreeMap<>(new TreeMap<>(Map.of("b", r)).descendingMap()) | Map<String, Object> | {b={a=1}}
     Map<String, List<R>> | Map.of("b", List.of(r)) | Object | {b=[{a=1}]}
     record O(R b) {} O | new O(r) | record O(Map<String, Long> b) {} O | O[b={a=1}]
     record O(R b) {} O | new O(r) | Object | {b={a=1}}
@@ -168,21 +168,6 @@ class NewVersionTest {
         assertThat(deployAndCall("List<Long> f;")).isEqualTo("[7, 7]");
     }
 
-    @Test
-    void aSetThatLosesItsOrderDoesNotFoldRecordsThatAreEqual() throws IOException {
-        String record = """
-            record R(long a, List<Long> b) {
-                public boolean equals(Object o) { return o instanceof R; }
-                public int hashCode() { return 0; }
-            }
-            """;
-        String sorted = record + "Set<R> f = new TreeSet<>(Comparator.comparingLong(R::a));"
-                + "{ f.add(new R(1, null)); f.add(new R(2, null)); }";
-        String stored = deployAndCall(sorted);
-        assertThat(deployAndCall(record + "Set<R> f;")).contains(MISFIT, "repeated items");
-        assertThat(deployAndCall(sorted)).isEqualTo(stored);
-    }
-
     @ParameterizedTest
     @CsvSource({"Long", "Object"})
     void aNewOrderDoesNotFoldASortedSet(String type) throws IOException {
@@ -209,16 +194,26 @@ class NewVersionTest {
         assertThat(deployAndCall("Map<String, Long> f;")).isEqualTo("{a=1, b=2}");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Map<Long, Long> f = new HashMap<>(); | Map<Long, Long> f = new LinkedHashMap<>(); | {5=0, 1=0}
+    Map<Long, Long> f = new TreeMap<>(); | Map<Long, Long> f = new LinkedHashMap<>(); | {5=0, 1=0}
+    Map<Long, Long> f = new LinkedHashMap<>(); | Map<Long, Long> f = new TreeMap<>(); | {1=0, 5=0}
+    Map<Long, Long> f = new LinkedHashMap<>(); | Map<Long, Long> f = new TreeMap<>(Comparator.reverseOrder()); | {5=0, 1=0}
+    """)
+    void aFieldTakesTheOrderOfItsNewInitialValue(String before, String after, String shown) throws IOException {
+        deployAndCall(before + "{ f.put(5L, 0L); }");
+        deploy(after, "f.put(1L, 0L);");
+        assertThat(call()).isEqualTo(shown);
+    }
+
     @Test
-    void aCallThatWouldStoreATieFailsAndLeavesTheObjectUsable() throws IOException {
-        assertThat(deployAndCall("""
-            record R(long[] a) implements Comparable<R> {
-                public int compareTo(R o) { return Long.compare(a[0], o.a[0]); }
-                public String toString() { return "changed to " + (a[0] = 2); }
-            }
-            List<Set<R>> f = List.of(new TreeSet<>(List.of(new R(new long[] {1}), new R(new long[] {2}))));
-            """)).contains("tie in its order");
-        assertThat(state).isEqualTo(Program.BLANK);
+    void aLinkedMapKeepsItsOrderWhileItsRecordsChange() throws IOException {
+        deployAndCall("""
+            record R(Long a, Long b) {} List<Map<Long, R>> f = List.of(new LinkedHashMap<>());
+            { f.get(0).put(5L, new R(1L, 2L)); f.get(0).put(1L, new R(3L, 4L)); }
+            """);
+        assertThat(deployAndCall("record R(Long a) {} List<Map<Long, R>> f;")).isEqualTo("[{5=R[a=1], 1=R[a=3]}]");
     }
 
     private String deployAndCall(String fields) throws IOException {
@@ -227,10 +222,14 @@ class NewVersionTest {
     }
 
     private void deploy(String fields) throws IOException {
+        deploy(fields, "");
+    }
+
+    private void deploy(String fields, String change) throws IOException {
         NewVersion next = new NewVersion(PROCESS, Jars.of(scratch, """
             @SharedType("box") interface Face { String show(); }
-            class Code implements Face { %s public String show() { return String.valueOf(f); } }
-            """.formatted(fields)), ++version);
+            class Code implements Face { %s public String show() { %s return String.valueOf(f); } }
+            """.formatted(fields, change)), ++version);
         if (version > 1) {
             next.replace("box", jar);
         }

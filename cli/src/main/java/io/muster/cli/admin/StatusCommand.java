@@ -6,6 +6,9 @@ import io.muster.cli.common.Json;
 import io.muster.cli.common.Polling;
 import io.muster.cli.common.Survey;
 import io.muster.cli.common.SurveyOptions;
+import io.muster.cli.data.FlawedTypes;
+import io.muster.client.Muster;
+import io.muster.client.MusterException;
 import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.Member;
@@ -21,6 +24,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,7 +98,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 () -> survey.tryTake()
                                         .filter(view -> view.health().isHealthy() && !view.hasFaultyLinks()))
                         .orElseGet(survey::takeOfAnyCluster);
-        Report report = report(found, survey.strangersTo(found.map()));
+        Report report = report(found, survey.strangersTo(found.map()), flawedTypes(survey, found));
         survey.refusals().forEach(refusal -> System.err.println("muster: " + refusal));
         System.out.println(json ? Json.line(report) : text(report));
         return (wait == null || report.healthy()) && !haveReplicasDiffered(found) ? 0 : CommandFailure.REFUSED;
@@ -106,7 +110,20 @@ public final class StatusCommand implements Callable<Integer> {
                 || !view.describeUnreachedOutvotedCopies().isEmpty();
     }
 
-    private static Report report(ClusterView view, List<String> strangers) {
+    /** None are listed while no answer comes, or to a worker's credential. */
+    private static List<String> flawedTypes(Survey survey, ClusterView view) {
+        if (view.statuses().isEmpty() || !view.health().stuckGroups().isEmpty()) {
+            return List.of();
+        }
+        try (Muster muster = survey.clientOf(
+                view.addressesOf(List.copyOf(view.statuses().keySet())).getFirst())) {
+            return FlawedTypes.describe(muster);
+        } catch (MusterException | CompletionException _) {
+            return List.of();
+        }
+    }
+
+    private static Report report(ClusterView view, List<String> strangers, List<String> flawedTypes) {
         ClusterHealth health = view.health();
         List<String> problems = new ArrayList<>(strangers);
         problems.addAll(health.problems());
@@ -131,6 +148,7 @@ public final class StatusCommand implements Callable<Integer> {
                         .toList(),
                 problems,
                 Stream.of(
+                                flawedTypes,
                                 view.describeUnreachedOutvotedCopies(),
                                 view.map().describeAside(),
                                 Zones.warnings(view.map()),

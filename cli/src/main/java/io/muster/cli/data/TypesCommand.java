@@ -5,10 +5,8 @@ import io.muster.cli.common.Json;
 import io.muster.client.Muster;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
-import io.muster.types.CodeProcess;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,24 +21,14 @@ public final class TypesCommand implements Runnable {
 
     @Override
     public void run() {
-        try (Muster muster = cluster.client().connect();
-                CodeProcess process = new CodeProcess()) {
-            List<DeployedType> types = DeployedType.in(new Ranges(muster).read(0, Slots.COUNT, "types")).stream()
-                    .map(type -> type.with(flawOf(type.name(), muster, process)))
-                    .toList();
+        try (Muster muster = cluster.client().connect()) {
+            List<DeployedType> types =
+                    FlawedTypes.find(DeployedType.in(new Ranges(muster).read(0, Slots.COUNT, "types")), muster);
             if (json) {
                 System.out.println(Json.line(Map.of("types", types)));
             } else {
                 types.forEach(type -> System.out.println(type.line()));
             }
-        }
-    }
-
-    private static @Nullable String flawOf(String type, Muster muster, CodeProcess process) {
-        try {
-            return (String) process.flawsOf(DeployedType.jarOf(muster, type)).get(type);
-        } catch (IllegalArgumentException doesNotLoad) {
-            return doesNotLoad.getMessage();
         }
     }
 }

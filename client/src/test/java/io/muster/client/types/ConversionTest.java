@@ -3,7 +3,9 @@ package io.muster.client.types;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -57,5 +59,33 @@ class ConversionTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> conversion.toValue(new Sorted(new TreeMap<>(Comparator.reverseOrder()), null)))
                 .withMessageContaining("only in natural order");
+    }
+
+    record Plain(Map<String, Long> map, Object any) {}
+
+    @Test
+    void aMapIsSentOnlyIfItLosesNoOrder() {
+        Conversion plain = Conversion.of(Plain.class);
+        Map<String, Long> linked = new LinkedHashMap<>(Map.of("m", 1L));
+        linked.put("z", 2L);
+        assertThat(plain.fromValue(plain.toValue(new Plain(linked, linked)))).isEqualTo(new Plain(linked, linked));
+
+        linked.put("a", 3L);
+        for (Plain sent : List.of(
+                new Plain(linked, null),
+                new Plain(Collections.unmodifiableMap(linked), null),
+                new Plain(null, List.of(linked)))) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> plain.toValue(sent))
+                    .withMessageContaining("send a List of records");
+        }
+    }
+
+    @Test
+    void aQueueThatHidesItsOrderOfPollingIsRefused() {
+        Queue<Long> wrapped = Collections.checkedQueue(new PriorityQueue<>(List.of(1L, 9L, 5L)), Long.class);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> conversion.toValue(new Sorted(null, wrapped)))
+                .withMessageContaining("send an ArrayDeque or a PriorityQueue");
     }
 }

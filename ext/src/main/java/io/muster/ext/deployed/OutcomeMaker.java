@@ -1,5 +1,6 @@
 package io.muster.ext.deployed;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
@@ -58,6 +59,7 @@ public final class OutcomeMaker {
 
     private final UserType code;
     private final Room room;
+    private final LogRules rules;
     private final long revision;
     private final long lastCall;
     private final byte[] stateBefore;
@@ -73,7 +75,8 @@ public final class OutcomeMaker {
     private long wanted;
     private long mostAddedByWaits = Long.MAX_VALUE;
 
-    public OutcomeMaker(UserObject object, UserType code, Room room) {
+    public OutcomeMaker(UserObject object, UserType code, Room room, LogRules rules) {
+        this.rules = rules;
         this.room = room;
         this.code = code;
         revision = object.revision();
@@ -122,7 +125,9 @@ public final class OutcomeMaker {
         if (!endings.isEmpty()) {
             return new UserOutcome(revision, code.stamp(), endings, null, triedThrough);
         }
-        Program program = programs.of(code);
+        Program program = rules.keepsKindsOfContainers()
+                ? programs.of(code)
+                : programs.of(code).beforeVersion7();
         while (!ready.isEmpty()
                 && wanted == 0
                 && nanos < maxNanos
@@ -182,7 +187,7 @@ public final class OutcomeMaker {
             ready.addAll(waiting);
             waiting.clear();
         }
-        end(line, run.repeatable());
+        end(line, run.repeatable() && (rules.hasCheckableOutcomes() || result[0] == Status.OK.code()));
     }
 
     private void end(Line line, boolean checkable) {

@@ -31,6 +31,11 @@ public interface Program {
     /** Throws nothing but {@link Unavailable}. */
     Run run(String type, byte[] state, String method, ByteReader arguments);
 
+    /** The same code for a cluster that has yet to raise its version. It stores only what release 0.6.0 would. */
+    default Program beforeVersion7() {
+        return this;
+    }
+
     /** A program that fails every call. */
     static Program failing(String why) {
         return (type, state, method, arguments) -> new Run(Status.FAILED.result(why), state, false, 0);

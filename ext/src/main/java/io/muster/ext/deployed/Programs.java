@@ -37,7 +37,7 @@ public final class Programs {
         if (byHash.size() > MAX_LOADED) {
             byHash.pollFirstEntry();
         }
-        return byHash.computeIfAbsent(type.hash(), _ -> watched(loader.apply(type.jar())));
+        return byHash.computeIfAbsent(type.hash(), _ -> new Watched(loader.apply(type.jar())));
     }
 
     /** Why this node cannot run deployed code, or null if it can. */
@@ -63,8 +63,20 @@ public final class Programs {
         }
     }
 
-    private Program watched(Program program) {
-        return (type, state, method, arguments) -> {
+    private final class Watched implements Program {
+        private final Program program;
+
+        Watched(Program program) {
+            this.program = program;
+        }
+
+        @Override
+        public Program beforeVersion7() {
+            return new Watched(program.beforeVersion7());
+        }
+
+        @Override
+        public Run run(String type, byte[] state, String method, ByteReader arguments) {
             try {
                 return program.run(type, state, method, arguments);
             } catch (Program.Unavailable e) {
@@ -74,7 +86,7 @@ public final class Programs {
                         () -> program.run(type, Program.BLANK, "", new ByteReader(new byte[0])));
                 throw e;
             }
-        };
+        }
     }
 
     public synchronized void report(Divergence divergence) {

@@ -2,6 +2,7 @@ package io.muster.ext.deployed;
 
 import static io.muster.state.apply.OperatorMethods.next;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteReader;
@@ -67,9 +68,14 @@ public abstract class UserCalls implements CallHook {
         final LinkedHashMap<Address, OutcomeMaker> makers = new LinkedHashMap<>();
 
         final ByteWriter outcomes = new ByteWriter();
+        final LogRules rules;
         long charge;
         long wanted;
         volatile boolean done;
+
+        Draft(LogRules rules) {
+            this.rules = rules;
+        }
 
         /** Returns the nanoseconds that the calls took. */
         long make(Programs programs, long maxCharge) {
@@ -239,7 +245,8 @@ public abstract class UserCalls implements CallHook {
     public byte @Nullable [] proposeOutcomes(long primaryTerm, Room room, Runnable whenReady) {
         if (primaryTerm == 0 || deployments.isEmpty()) {
             forgetWhatIsDue();
-        } else if (term != primaryTerm) {
+        } else if (term != primaryTerm || (draft != null && draft.rules != host.rules())) {
+            // Replicas check an outcome by its entry's rules, so one that was begun before a raise is made again.
             findWhatIsDue(primaryTerm);
         }
         if (draft == null && !awaitsCharges && !due.isEmpty() && programs.outage() == null) {
@@ -259,7 +266,7 @@ public abstract class UserCalls implements CallHook {
     }
 
     private @Nullable Draft beginDraft(Room room, Runnable whenReady) {
-        Draft begun = new Draft();
+        Draft begun = new Draft(host.rules());
         while (!due.isEmpty() && begun.makers.size() < OBJECTS_PER_ENTRY) {
             Address address = due.removeFirst();
             StoredObject stored = find(address);
@@ -267,7 +274,7 @@ public abstract class UserCalls implements CallHook {
                 UserType code = deployments.named(object.typeName());
                 List<UserOutcome.Ending> refused = UnnamedWaits.refusedIn(stored, object, code);
                 if (!refused.isEmpty() || object.lastCall() > object.triedThrough(code)) {
-                    OutcomeMaker maker = new OutcomeMaker(object, code, room);
+                    OutcomeMaker maker = new OutcomeMaker(object, code, room, begun.rules);
                     maker.keepToQuota(Objects.requireNonNull(namespaces.find(address.generation)).quotaStep);
                     maker.refuse(refused);
                     maker.noteStaged(stagedCallsOf(stored));

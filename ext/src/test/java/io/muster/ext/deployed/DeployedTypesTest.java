@@ -10,6 +10,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.state.Caller;
 import io.muster.state.GroupStates;
 import io.muster.state.Inbox;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Deployed types in one group, with a program that stands in for a jar. */
 class DeployedTypesTest {
@@ -358,10 +360,64 @@ class DeployedTypesTest {
                 .isInstanceOf(Map.class);
     }
 
-    @Test
-    void anEarlierReleasesOutcomeIsNotHeldAgainstThisOne() {
+    /** Its calls answer with the version whose rules they ran by, or fail. */
+    private record Versioned(long version) implements Program {
+        @Override
+        public Run run(String type, byte[] state, String method, ByteReader arguments) {
+            byte[] result = method.equals("dice") ? Status.FAILED.result("refused") : Values.result(version);
+            return new Run(result, state, true, 0);
+        }
+
+        @Override
+        public Program beforeVersion7() {
+            return new Versioned(Versions.PREVIOUS);
+        }
+    }
+
+    private void startAtVersion6(CodeThread codeThread) {
+        GroupStates versioned = new GroupStates(
+                BuiltInTypes.all(),
+                Replica.FORGET_MILLIS,
+                new Extensions(jar -> new Versioned(Versions.CURRENT), codeThread));
+        primary = new Replica(versioned, versioned.empty(0, Slots.COUNT, Versions.PREVIOUS)).under(LogRules.VERSION_6);
         deploy(1);
-        primary.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"VERSION_6, false", "CURRENT, true"})
+    void replicasOfRelease060AreNotAskedToCheckARefusal(LogRules rules, boolean isChecked) {
+        startAtVersion6(CodeThread.inline());
+        primary.under(rules).send(Caller.named("ada", 1).call("pot", "p", "dice"));
+        primary.send(Caller.named("bob", 1).call("pot", "p", "add", 1));
+
+        ByteReader entry = new ByteReader(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {}));
+        entry.varint();
+        entry.blob();
+        List<UserOutcome.Ending> endings = UserOutcome.read(entry).endings();
+        assertThat(endings).extracting(UserOutcome.Ending::checkable).containsExactly(isChecked, true);
+        assertThat(endings.getLast().result()).isEqualTo(Values.result(rules.version()));
+    }
+
+    @Test
+    void anOutcomeThatWasBegunBeforeTheVersionWasRaisedIsMadeAgain() {
+        Queue<Runnable> codeThread = new ArrayDeque<>();
+        startAtVersion6(new CodeThread(codeThread::add, Runnable::run));
+        long add = primary.send(Caller.named("ada", 1).call("pot", "p", "add", 1));
+        settle(1);
+        codeThread.remove().run();
+
+        primary.under(LogRules.CURRENT).send(Caller.named("bob", 1).call("counter", "c", "add", 1));
+        settle(1);
+        codeThread.remove().run();
+        settle(1);
+        assertThat(primary.answer(add)).isEqualTo((long) Versions.CURRENT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VERSION_3", "VERSION_6"})
+    void anEarlierReleasesOutcomeIsNotHeldAgainstThisOne(LogRules rules) {
+        deploy(1);
+        primary.state.allow(Room.UNLIMITED.under(rules));
         assertThat(call(Caller.generated(1, 1).call("pot", "p", "dice"))).isEqualTo(1L);
         assertThat(states.takeDivergences()).isEmpty();
     }

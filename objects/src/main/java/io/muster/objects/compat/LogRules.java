@@ -407,11 +407,6 @@ public enum LogRules implements SinceVersion7 {
         return isSince(6);
     }
 
-    /** Older outcomes came from a release that stored fields and results otherwise, so running them again would seem to differ. */
-    public boolean hasCheckableOutcomes() {
-        return isSince(6);
-    }
-
     /** Before, a restore opened a namespace that had gone back in time, and a group forgot that it had reopened one. */
     public boolean keepsVerdictsOfGoingBack() {
         return isSince(6);

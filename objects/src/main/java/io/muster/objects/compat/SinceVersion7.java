@@ -25,4 +25,17 @@ public interface SinceVersion7 {
     default boolean recordsFailuresWhenFull() {
         return isSinceVersion7();
     }
+
+    /** Before, a deployed object's state did not say which class each container had, nor a linked map's order. */
+    default boolean keepsKindsOfContainers() {
+        return isSinceVersion7();
+    }
+
+    /**
+     * Before, an outcome may have come from a release that stored and refused other things, so running its calls again would
+     * seem to differ. For the same reason, replicas of release 0.6.0 must not run the calls that this release refuses.
+     */
+    default boolean hasCheckableOutcomes() {
+        return isSinceVersion7();
+    }
 }
