@@ -17,7 +17,7 @@ from proxy import Proxy
 import muster
 
 ROOT = Path(__file__).resolve().parents[2]
-CLUSTER_FIXTURES = {"cluster", "doomed_cluster", "lone_node", "other", "secured"}
+CLUSTER_FIXTURES = {"cluster", "doomed_cluster", "lone_node", "other", "secured", "upgraded"}
 
 # These nodes do not live long enough to repay the optimizing compiler.
 os.environ.setdefault("MUSTER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xms64m")

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.muster.cli.common.ClusterView;
 import io.muster.client.Muster;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class DrainTest {
     private static final ClusterView STEADY = FourNodes.view(4, true, List.of());
     private static final ClusterView ELECTING = FourNodes.view(4, false, List.of());
