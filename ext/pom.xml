@@ -21,7 +21,10 @@
             <id>default-testCompile</id>
             <configuration>
               <compileSourceRoots><root>${project.basedir}/src/test/java</root><root>${project.basedir}/../state/src/test/java</root></compileSourceRoots>
-              <testExcludes><exclude>io/muster/state/**/*Test.java</exclude></testExcludes>
+              <testExcludes>
+                <exclude>io/muster/state/**/*Test.java</exclude>
+                <exclude>io/muster/state/methods/**</exclude>
+              </testExcludes>
             </configuration>
           </execution>
         </executions>

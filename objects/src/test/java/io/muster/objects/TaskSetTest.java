@@ -95,7 +95,7 @@ class TaskSetTest {
         assertThat(driver.value()).isNull();
         assertThat(node.value()).isNull();
         assertThat(tryClaim("late").value()).isNull();
-        assertThat(tasks.object.bytes()).isLessThan(500);
+        assertThat(tasks.object.bytes()).isLessThan(760);
     }
 
     /** The batch has one task, and a piece with that ticket in common with one other batch. */
@@ -220,7 +220,7 @@ class TaskSetTest {
                 .containsExactly(2L);
         assertThat(tasks.call("applied", 2)).isEqualTo(false);
         tasks.assertRefused(Status.ABORTED, "too long", "await", 2);
-        assertThat(tasks.object.bytes()).isLessThan(500);
+        assertThat(tasks.object.bytes()).isLessThan(760);
     }
 
     @Test

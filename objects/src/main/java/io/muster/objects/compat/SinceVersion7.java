@@ -38,4 +38,19 @@ public interface SinceVersion7 {
     default boolean hasCheckableOutcomes() {
         return isSinceVersion7();
     }
+
+    /** Before, every new object was charged as a counter is, though a set of tasks takes ten times that. */
+    default boolean chargesTablesOfNewObjects() {
+        return isSinceVersion7();
+    }
+
+    /** Before, the parties' records of a long broadcast held a copy for which nobody was charged. */
+    default boolean chargesCopyOfBroadcast() {
+        return isSinceVersion7();
+    }
+
+    /** Before, a task's write of an array to a map was staged with room for its bytes, and then took room for its elements. */
+    default boolean forecastsStoredArrays() {
+        return isSinceVersion7();
+    }
 }

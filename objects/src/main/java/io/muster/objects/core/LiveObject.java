@@ -65,6 +65,11 @@ public interface LiveObject {
     /** An estimate of the heap that the object holds, in constant time. It differs between replicas, so no call may go by it. */
     long bytes();
 
+    /** What a new one is charged for the tables that its first call may make, beyond what any object is. */
+    default int tableBytes() {
+        return 0;
+    }
+
     /** About the size of the values that it stores, in constant time. It is the same on every replica. */
     default long dataBytes() {
         return 0;

@@ -23,7 +23,7 @@ public final class Roster {
     }
 
     public long bytes() {
-        return 96 + (long) HEAP_BYTES_PER_PARTY * size() + textBytes;
+        return (size() == 0 ? 96 : 200) + (long) HEAP_BYTES_PER_PARTY * size() + textBytes;
     }
 
     /** The party's place from 0, or -1. */

@@ -59,6 +59,11 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
         leases.lastDeleted = leases.lastNumber();
     }
 
+    @Override
+    public int tableBytes() {
+        return 640;
+    }
+
     abstract boolean hasFree(long amount);
 
     /** Sets aside what the lease has just been granted. */

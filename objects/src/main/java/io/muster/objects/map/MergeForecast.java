@@ -1,16 +1,19 @@
 package io.muster.objects.map;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.NewShapes;
 import io.muster.objects.values.Key;
+import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Addend;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.objects.vectors.SumForecast;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
+import io.muster.protocol.MalformedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What merges would reserve in a map, as {@link MergeStep} and {@link ShortMerges} do. */
+/** What writes would reserve in a map, as {@link MergeStep}, {@link ShortMerges} and {@link LiveMap} do. */
 final class MergeForecast implements Forecast {
     /** A shorter key's value is counted again for each merge, which costs less than remembering it. */
     private static final int SHORTEST_REMEMBERED = 256;
@@ -29,6 +32,7 @@ final class MergeForecast implements Forecast {
     private static final int BYTES_TO_CHECK_SHAPE = 192;
 
     static final Set<String> METHODS = Set.of("merge", "merge-and-get", "merge-all", Combiner.METHOD);
+    private static final Set<String> STORES = Set.of("set", "put", "put-if-absent", "compare-and-set");
 
     private final Entries map;
     private final LogRules rules;
@@ -48,7 +52,7 @@ final class MergeForecast implements Forecast {
     @Override
     public long roomFor(String method, ByteReader in) {
         if (!METHODS.contains(method)) {
-            return 0;
+            return STORES.contains(method) && rules.forecastsStoredArrays() ? roomToStore(method, in) : 0;
         }
         ShortMerges brief = readShort(method, in);
         if (brief != null) {
@@ -62,6 +66,22 @@ final class MergeForecast implements Forecast {
             room += roomFor(part.key(), part.addend());
         }
         return room;
+    }
+
+    /** An unpacked array may take room for eight times its bytes. Any other value has paid by its length. */
+    private long roomToStore(String method, ByteReader in) {
+        try {
+            Arguments arguments = new Arguments(method, in);
+            Key key = arguments.key("KEY");
+            if (method.equals("compare-and-set")) {
+                arguments.value("EXPECTED");
+            }
+            return Layout.isDenseArray(in.peek())
+                    ? rules.footprint(Entries.roomFor(key, null, StoredValues.weight(arguments.value("VALUE"))))
+                    : 0;
+        } catch (Refusal | MalformedException ignored) {
+            return 0; // The map refuses it when it is made.
+        }
     }
 
     /** As {@link LiveMap#guessedGrowth}. */

@@ -322,6 +322,11 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                 FinishedRounds.Round.of(round.number, terms.parties(), terms.operation(), result, round.fingerprints());
         if (round instanceof OpenSum && call.rules().chargesGrowthOfTotals()) {
             call.chargeUnforeseen(ended.leastBytes() - round.leastBytes());
+        } else if (round instanceof OpenGather gather
+                && !gather.isAllgather()
+                && call.rules().chargesCopyOfBroadcast()) {
+            // Records keep a result in chunks if it is long enough to waste part of a region.
+            call.chargeUnforeseen(call.rules().footprint(result.length) - result.length);
         }
         Accumulator narrow = ended.narrowForm();
         if (narrow != null && (given.waits() || isAwaited(round.number))) {
@@ -475,7 +480,12 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     }
 
     @Override
+    public int tableBytes() {
+        return 1024;
+    }
+
+    @Override
     public long bytes() {
-        return 200 + openBytes + finished.bytes() + waiterBytes();
+        return 200 + (abortMessage == null ? 0 : abortMessage.length()) + openBytes + finished.bytes() + waiterBytes();
     }
 }

@@ -266,7 +266,16 @@ public final class LiveBarrier extends Rendezvous {
     }
 
     @Override
+    public int tableBytes() {
+        return 768;
+    }
+
+    @Override
     public long bytes() {
-        return 104 + abortMessage.length() + named.bytes() + anonymous.bytes() + waiterBytes();
+        return (latecomers == null ? 104 : 232)
+                + abortMessage.length()
+                + named.bytes()
+                + anonymous.bytes()
+                + waiterBytes();
     }
 }

@@ -68,7 +68,7 @@ final class OpenGather extends OpenRound {
         return value instanceof byte[] result && result[1] == Values.NULL;
     }
 
-    private boolean isAllgather() {
+    boolean isAllgather() {
         return terms.operation().equals(PartyValue.ALLGATHER);
     }
 

@@ -105,7 +105,7 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
     }
 
     final long bytes() {
-        return 160 + terms.parties() / 4 + Footprint.ofArray(8L * fingerprints.length) + collectedBytes();
+        return 272 + terms.parties() / 4 + Footprint.ofArray(8L * fingerprints.length) + collectedBytes();
     }
 
     final ByteWriter writeParties(ByteWriter out) {

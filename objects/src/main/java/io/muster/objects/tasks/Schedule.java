@@ -525,7 +525,7 @@ final class Schedule {
     }
 
     long bytes() {
-        return 400
+        return 900
                 + unclaimed.bytes()
                 + shares.bytes()
                 + taskLeases.bytes()

@@ -397,9 +397,10 @@ final class SetState {
 
     long bytes() {
         long text = abortMessage == null ? 0 : 2L * abortMessage.length();
-        return 80
+        return 340
                 + text
                 + 2L * jobDigest.length()
+                + 48L * cutOff.size()
                 + commits.bytes()
                 + precedence.bytes()
                 + staging.bytes()

@@ -277,6 +277,11 @@ public final class TaskSet implements LiveObject {
     }
 
     @Override
+    public int tableBytes() {
+        return 1792;
+    }
+
+    @Override
     public long bytes() {
         return set.bytes();
     }

@@ -28,6 +28,9 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     private static final int FIRST = 0xFE;
     static final int HEAP_BYTES_WHEN_EMPTY = 192;
 
+    /** Of an array that is one block. A writer that had to grow would leave the term with more bytes than it is charged. */
+    private static final int MOST_HEADER_BYTES = 16;
+
     /** Stands for an empty block of any type and length. */
     private static final PackedArray ZEROS = alone(Layout.of(ElementType.INT64, Pages.LENGTH), 1, Packer::addEmpty);
 
@@ -131,7 +134,7 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     }
 
     private static PackedArray alone(Layout layout, int size, Consumer<Packer> block) {
-        ByteWriter out = new ByteWriter(Long.BYTES + size);
+        ByteWriter out = new ByteWriter(MOST_HEADER_BYTES + size);
         block.accept(new Packer(out, layout));
         return PackedArray.read(new ByteReader(out.array(), 0, out.size()));
     }

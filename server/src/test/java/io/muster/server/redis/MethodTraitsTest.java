@@ -39,7 +39,7 @@ class MethodTraitsTest {
     private static List<Row> table() throws IOException {
         return Files.readAllLines(Path.of("../testing/method-traits.txt")).stream()
                 .filter(line -> !line.startsWith("#"))
-                .map(line -> List.of(line.split(" +")))
+                .map(line -> List.of(line.split(" +", -1)))
                 .map(words ->
                         new Row(words.get(0), words.get(1), words.get(2), words.get(3), words.subList(4, words.size())))
                 .toList();
@@ -108,7 +108,7 @@ class MethodTraitsTest {
 
     /** The client keeps its list to itself. */
     private static String clientsEffectOf(Row row) {
-        Class<?> effects = ReflectionSupport.tryToLoadClass("io.muster.client.engine.MethodEffect")
+        Class<?> effects = ReflectionSupport.tryToLoadClass("io.muster.client.engine.calls.MethodEffect")
                 .toOptional()
                 .orElseThrow();
         Method of = ReflectionSupport.findMethod(effects, "of", String.class, String.class, Object[].class)

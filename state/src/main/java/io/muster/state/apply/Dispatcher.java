@@ -166,7 +166,7 @@ public final class Dispatcher {
                 return false;
             } else {
                 StoredObject object = found == null ? create(call, method.type()) : found;
-                host.account.reserveData(found == null ? StoredObject.NEW_OBJECT_BYTES + object.name.length : 0);
+                host.account.reserveData(found == null ? roomToMake(object) : 0);
                 host.update(space, key, object, method.name(), call, replies);
                 if (found == null) {
                     space.objects.add(key, object);
@@ -183,6 +183,12 @@ public final class Dispatcher {
             host.complete(refusal.result());
         }
         return true;
+    }
+
+    private int roomToMake(StoredObject object) {
+        return StoredObject.NEW_OBJECT_BYTES
+                + object.name.length
+                + (host.rules().chargesTablesOfNewObjects() ? object.live.tableBytes() : 0);
     }
 
     /**

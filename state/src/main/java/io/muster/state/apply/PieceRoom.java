@@ -34,6 +34,7 @@ final class PieceRoom {
     private final LogRules rules;
     private final Map<List<String>, Forecast> forecasts = new LinkedHashMap<>();
     private final Set<String> mapsCheckedByHome = new HashSet<>();
+    private final Set<String> newObjects = new HashSet<>();
     private long footprint;
     private @Nullable String badMerge;
 
@@ -50,7 +51,8 @@ final class PieceRoom {
             footprint += Footprint.atMost(guessed.room());
             return guessed;
         }
-        long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write, checked));
+        long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write, checked))
+                + tablesOf(write.view());
         footprint += Math.max(room, rules.footprint(write.call().length));
         return write.withRoom(room);
     }
@@ -82,10 +84,22 @@ final class PieceRoom {
                 .orElse(0);
     }
 
+    /** The first write to an object that does not exist makes it. */
+    private long tablesOf(CallView call) {
+        ObjectType type = typeOf(call);
+        if (!rules.chargesTablesOfNewObjects() || type == null || space.objectOf(call, Slots.keyOf(call)) != null) {
+            return 0;
+        }
+        return newObjects.add(call.name().toString()) ? type.create().tableBytes() : 0;
+    }
+
+    private @Nullable ObjectType typeOf(CallView call) {
+        return types.named(call.bytes(), call.type().offset(), call.type().length());
+    }
+
     private long growthOf(Write write, @Nullable CheckedKeys checked) {
         CallView call = write.view();
-        ObjectType type =
-                types.named(call.bytes(), call.type().offset(), call.type().length());
+        ObjectType type = typeOf(call);
         if (type == null || type.combiner() == null) {
             return 0;
         }

@@ -321,6 +321,7 @@ public final class Staging {
         }
         boolean ran = dispatcher.apply(space, call, Slots.keyOf(call), false, replies);
         host.endCombined();
+        space.clients.results.forgetUnheld(); // Nobody hears a staged write's result.
         return ran;
     }
 

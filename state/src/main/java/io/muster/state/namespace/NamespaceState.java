@@ -73,7 +73,9 @@ public final class NamespaceState {
 
     public long bytes() {
         long history = roundTimes == null ? 0 : roundTimes.bytes();
-        return isEmpty() ? 0 : OVERHEAD_BYTES + history + objects.bytes() + clients.bytes() + room.bytes();
+        return isEmpty()
+                ? 0
+                : OVERHEAD_BYTES + history + objects.bytes() + clients.bytes() + room.bytes() + shapes.bytes();
     }
 
     /** Its clients' records are only moved, but are counted here unless there are many for each. */

@@ -14,9 +14,13 @@ import java.util.Set;
  * and not on their order or on when it read them.
  */
 public final class PendingShapes {
+    /** For each map that a piece writes to, beside the room that its writes have. */
+    private static final int BYTES_PER_MAP = 280;
+
     private final Set<StoredObject> unread = new LinkedHashSet<>();
     private final Map<StoredObject, Map<String, MapShapes.Writes>> byPiece = new HashMap<>();
     private final Map<String, MapShapes> byMap = new HashMap<>();
+    private long mapsOfPieces;
 
     public interface Piece {
         long batch();
@@ -25,6 +29,10 @@ public final class PendingShapes {
 
         /** Those that have yet to be made, by map. */
         Map<String, List<KeyShapes>> writesToMaps();
+    }
+
+    long bytes() {
+        return BYTES_PER_MAP * mapsOfPieces;
     }
 
     public void add(StoredObject object) {
@@ -37,6 +45,7 @@ public final class PendingShapes {
         Map<String, MapShapes.Writes> read =
                 object.live instanceof Piece && !unread.remove(object) ? byPiece.remove(object) : null;
         if (read != null) {
+            mapsOfPieces -= read.size();
             read.forEach((map, writes) -> {
                 of(map).remove(writes);
                 if (of(map).isEmpty()) {
@@ -71,6 +80,7 @@ public final class PendingShapes {
             byMap.computeIfAbsent(map, _ -> new MapShapes()).add(writes);
             read.put(map, writes);
         });
+        mapsOfPieces += read.size();
         byPiece.put(object, read.size() <= 1 ? Map.copyOf(read) : read);
     }
 }
