@@ -8,6 +8,7 @@ bug whose cause teaches something.
 
 - [The targets of 0.5.0](targets.md)
 - [Release 0.5.0 on many machines](fleets.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Measurements](measurements.md)
 - [Calls on many machines](scale.md)
 - [The first version](first-version.md)
@@ -35,6 +36,7 @@ bug whose cause teaches something.
 - [Which cluster a client is in](cluster-id.md)
 - [Reruns that differ, and outcomes that mislead](reruns.md)
 - [Steps and reads in reruns](steps-and-reads.md)
+- [A named client has one process, and resumes after a signal](one-process-and-signals.md)
 - [Turns](turns.md)
 - [Chains: fewer round trips in a round](chains.md)
 - [Noticing that a group has gone back](eras.md)
@@ -46,6 +48,7 @@ bug whose cause teaches something.
 - [Beginning a task while the last is committed](running-ahead.md)
 - [Repairing a failed set](repairing-sets.md)
 - [Python's `Run` and its executor](runs.md)
+- [When a restarted run reuses results](reusing-results.md)
 - [Forests with scikit-learn's interface](forests.md)
 - [Where a forest's workers wait](forest-waits.md)
 - [LightGBM over Muster](lightgbm.md)
