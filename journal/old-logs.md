@@ -38,6 +38,8 @@ recording, with one random log and two more seeds, reached these lines:
 That recording was made a few commits before the release. `format-5-released.xz` is from 31de2fe4 itself, with the seeds 1,2,3,5,7 and eight
 short logs of combined merges of zeros (`ExtremeLogs`).
 
+Format 6 has [a page of its own](testing-rolling-upgrades.md), since its release serves beside the next.
+
 **What it found** beyond the known bugs: [a set's `forget`](bugs/upgrade-records-forget-as-failed.md). Formats 1 and 2 also answered some
 repeats in other words. A repeat changes nothing, and no caller of an old entry is left after an upgrade, so those answers are not compared.
 

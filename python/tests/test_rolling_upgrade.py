@@ -1,19 +1,46 @@
 """Programs of this release and of the one before it, which MUSTER_PREVIOUS names, in a cluster being upgraded."""
 
+import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from conftest import output_of
+from conftest import ROOT, eventually, free_ports, output_of
 
 import muster
 
 PREVIOUS = os.environ.get("MUSTER_PREVIOUS", "")
 pytestmark = pytest.mark.skipif(not PREVIOUS, reason="MUSTER_PREVIOUS is not set: see scripts/previous-release")
 
+PROGRAMS = {"previous": Path(PREVIOUS, "muster"), "current": ROOT / "muster"}
 PACKAGES = {"previous": Path(PREVIOUS, "python/src"), "current": Path(muster.__file__).parents[1]}
+
+TRAINING = """
+import select, sys, uuid, numpy, muster
+from muster.sklearn import RandomForestClassifier
+
+X = numpy.random.default_rng(0).random((3000, 8))
+
+def fitted(run, growth):
+    forest = RandomForestClassifier(4, max_depth=4, growth=growth, random_state=0, run=run)
+    return forest.fit(X, X.sum(axis=1) > 4).predict_proba(X).tolist()
+
+expected = {growth: fitted(None, growth) for growth in ("levels", "trees")}
+with muster.Run(uuid.uuid4().hex, workers=1) as run:
+    fits, is_last = 0, False
+    while not is_last:
+        is_last = bool(select.select([sys.stdin], [], [], 0.2)[0])
+        for growth, probabilities in expected.items():
+            assert fitted(run, growth) == probabilities
+        fits += 1
+        assert run.client.counter("fits").add() == fits
+        if fits == 1:
+            print("training", flush=True)
+print(fits)
+"""
 
 DRIVER = """
 import json, os, subprocess, sys, uuid, muster, muster.worker
@@ -33,6 +60,44 @@ def start_python(release, program, *arguments):
     command = [sys.executable, "-B", "-c", program, *map(str, arguments)]
     environment = {**os.environ, "PYTHONPATH": str(PACKAGES[release])}
     return subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+
+def operate(release, *arguments):
+    return subprocess.run([PROGRAMS[release], *map(str, arguments)], check=True, stdout=subprocess.PIPE).stdout
+
+
+@pytest.fixture
+def old_cluster(tmp_path, monkeypatch):
+    folder, port = tmp_path / "cluster", free_ports(3)
+    monkeypatch.setenv("MUSTER_CLUSTER", ",".join(f"127.0.0.1:{port + index}" for index in range(3)))
+    try:
+        operate("previous", "local", "start", "--dir", folder, "--port", port)
+        yield folder
+    finally:
+        operate("current", "local", "stop", "--dir", folder)
+
+
+def replace_node(folder, index, release):
+    operate("current", "safe-to-stop", index, "--wait", "2m")
+    pid = int((folder / f"node-{index}" / "pid").read_text().split()[0])
+    os.kill(pid, signal.SIGTERM)
+    eventually(lambda: not Path(f"/proc/{pid}/exe").exists())
+    operate(release, "local", "start", "--dir", folder, "--only", index)
+    operate("current", "status", "--wait", "2m")
+
+
+@pytest.mark.slow
+def test_both_releases_train_exact_forests_through_a_whole_upgrade(old_cluster):
+    with start_python("previous", TRAINING) as previous, start_python("current", TRAINING) as current:
+        try:
+            assert previous.stdout.readline() == current.stdout.readline() == "training\n"
+            for index, release in (0, "current"), (0, "previous"), (0, "current"), (1, "current"), (2, "current"):
+                replace_node(old_cluster, index, release)
+            operate("current", "upgrade", "finish")
+            assert json.loads(operate("current", "status", "--json"))["version"] == 7
+        finally:
+            fits = [int(output_of(driver)) for driver in (previous, current)]
+    assert min(fits) > 1
 
 
 @pytest.mark.parametrize(("driver", "worker"), [("current", "previous"), ("previous", "current")])

@@ -1,0 +1,55 @@
+# Testing that two releases can serve together
+
+**Problem.** Until a cluster is raised, 0.7.0 must act as 0.6.0 does towards its peers and its disk. The simulator runs one build, so
+it cannot see a change that lacks its switch. Nor could `OldLogsTest`, which compared only this build's digest of two states.
+
+## What checks it
+
+- **Digests.** The recording of format 6 keeps the release's own digest with each snapshot. The first plan was to compare snapshots' bytes, but
+  replicas may write their items in any order, and the digest is a sum for that reason. `format-6.xz` is from 6ea61fd4, with two random logs,
+  the seeds 4,6,11,18,21,26,33 and logs that begin with entries of 0.5.0.
+- **The other direction.** This build's simulator runs at version 6, its entries are taken from the packets, and the old jar applies them.
+- **Messages.** `version-6.txt` has 174 messages of 64 kinds, written by 0.6.0's jars. They come from thirty simulated runs, and from
+  records filled with distinct numbers for kinds that are rare or mostly zeros. Each line has the names and values of its fields too,
+  since a round trip keeps the bytes equal when two fields of one type change places.
+- **Real processes.** The fault suite's rig can run each node on either release's jar.
+
+| Option for messages | Why not |
+|---|---|
+| Equal packets from both simulators for one seed | Any change of timing, even in a client, would fail it. |
+| A mixed simulator, with the old `Node` in a class loader | The simulator's checks reach into dozens of the node's classes. |
+| Round trips alone | A dozen topics have no codec: nodes write and read them in the midst of their work. So `Version6Reader` spells those out, and must parse all that this build sends to its last byte. It misses two such fields of one type that change places. |
+
+Audits come once a minute, and 0.6.0 has no setting for that. The rig therefore puts a copy of `NodeSettings`, whose `auditMillis`
+returns 1,000, before each jar. A node's count of mismatches is lost when it restarts, so the rig also reads the logs.
+
+## Planted changes
+
+| Planted | Caught by |
+|---|---|
+| The switch `blamesOnlyAnnouncedTasks` also true for version 6 | 17 recorded logs, all 3 replays by the old jar, and the scenario `tasks` on real mixed nodes, whose digests differed within seconds |
+| Two `long` fields of `Testimony` swapped | Both recorded testimonies, by their fields |
+| One more byte after `SNAPSHOT_ACK` | The simulated cluster's packets |
+
+## What it found
+
+After the raise, 0.6.0's `status` and a joining node of 0.6.0 died with a stack trace on the map's new format. Nodes now refuse them
+in words that name the release. Nothing else failed.
+
+## A driver and workers of different releases
+
+A call and an outcome are tuples, and one more field would crash 0.6.0 with a `TypeError`, after which the run hangs. Both already hold
+an opaque key of their sender's modules, so that key now begins with the release. A new worker refuses an old driver's call, and a new driver refuses
+an old worker's outcome. The pickled call has the release as a fourth item, so an old worker fails before it runs the function.
+A driver therefore reuses no result of another release.
+
+## Kubernetes
+
+With `Parallel` pod management, which founding needs, the controller deletes the next pod although another is down, and ignores the
+disruption budget. The choice was between a script for `OnDelete` and a `preStop` hook under `RollingUpdate`. The hook also covers
+evictions and a plain `kubectl apply`, but can only delay a stop. Its first form asked the node by the pod's name. In the test, one failed look-up ended the
+hook, and the node stopped beside another that was starting. It now asks over loopback.
+
+## The release's number
+
+It reaches the jars' names and manifests, and `muster --version`. Raising it changed no byte that a node stores or sends.
