@@ -174,7 +174,8 @@ public final class Founder {
                 + awaited
                 + (disagreeing.isEmpty()
                         ? ""
-                        : ". Another name or other members were given to " + String.join(", ", disagreeing));
+                        : ". Another name or other members were given to " + String.join(", ", disagreeing)
+                                + ", or another release prepared the folder there");
     }
 
     private void note(String address, Waiting other) {

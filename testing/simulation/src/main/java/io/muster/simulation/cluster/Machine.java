@@ -14,6 +14,7 @@ import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Versions;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
+import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
@@ -311,8 +312,25 @@ public final class Machine {
         return upgrade.disk();
     }
 
-    /** Whether anything has happened that may raise its cluster's version. */
-    boolean mayBeRaised() {
+    /** Comes before a group of that version applies an entry with this mark. */
+    void checkMark(int group, int version, int mark) {
+        if (mark < Versions.CURRENT && version == Versions.CURRENT) {
+            failSoon("the marks in group " + group + " on " + this + " fell to " + mark);
+        } else if (mark == Versions.CURRENT && !mayBeRaised()) {
+            failSoon(this + " applied an entry of version " + mark + " before its cluster was raised");
+        } else if (running != null && mark > running.node().version().number()) {
+            failSoon(this + " got an entry of version " + mark + " before it knew of the raise");
+        }
+    }
+
+    /** Whoever next asked for a state that had thrown in the middle of an entry would wait for ever. */
+    private void failSoon(String violation) {
+        world.after(0, () -> {
+            throw new Violation(violation);
+        });
+    }
+
+    private boolean mayBeRaised() {
         return cluster.setup().firstVersion == Versions.CURRENT
                 || cluster.operator().hasAskedToRaise()
                 || cluster.machines().stream().anyMatch(machine -> machine.hasBeenOnTrial);

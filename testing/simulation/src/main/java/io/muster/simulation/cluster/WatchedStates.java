@@ -3,7 +3,6 @@ package io.muster.simulation.cluster;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
-import io.muster.protocol.Versions;
 import io.muster.simulation.check.History;
 import io.muster.simulation.check.Receives;
 import io.muster.simulation.check.Shortage;
@@ -383,17 +382,7 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void allow(Room room) {
-            int mark = room.rules().version();
-            if (mark < Versions.CURRENT && state.view().version() == Versions.CURRENT) {
-                throw new Violation("the marks in group " + start() + " on " + machine + " fell to " + mark);
-            } else if (mark == Versions.CURRENT && !machine.mayBeRaised()) {
-                throw new Violation(
-                        machine + " applied an entry of version " + mark + " before its cluster was raised");
-            }
-            RunningNode node = machine.running();
-            if (node != null && mark > node.node().version().number()) {
-                throw new Violation(machine + " got an entry of version " + mark + " before it knew of the raise");
-            }
+            machine.checkMark(start(), state.view().version(), room.rules().version());
             onTwin(other -> other.allow(room));
             state.allow(room);
         }

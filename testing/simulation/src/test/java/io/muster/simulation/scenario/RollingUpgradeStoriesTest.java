@@ -36,14 +36,15 @@ class RollingUpgradeStoriesTest extends TrialStory {
             .withMethodsSince(
                     Versions.CURRENT, Map.of("turn", ObjectType.Effect.UPDATES, "look", ObjectType.Effect.READS));
 
+    /** The log is too short to set off a snapshot, so only the raise does. */
     @Override
     Setup setup() {
-        return super.setup().withType(DIAL);
+        return super.setup().withType(DIAL).logBytes(1 << 30);
     }
 
     @Test
-    void leftAloneItStaysAtThePreviousVersionThroughSnapshotsRefillsAndRestarts() {
-        add(200);
+    void leftAloneItStaysAtThePreviousVersionThroughRefillsAndRestarts() {
+        add(3);
         wipe(c);
         c.start();
         untilHealthy();
