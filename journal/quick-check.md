@@ -3,7 +3,7 @@
 `scripts/check` took 11 to 13 minutes on 32 cores and an hour on two, and no test was marked as slow. Two of four runs of CI had failed on
 tests that fail only now and then. The aim was two minutes on four cores.
 
-All figures are from four cores of a machine whose load average was 35 to 90, so they are upper bounds.
+All figures are from four cores of a machine whose load average was 35 to 150, so they are upper bounds.
 
 ## The linters
 
@@ -23,6 +23,9 @@ over about five seconds have a tag. jqwik ignores JUnit's `@Tag`, which showed w
 Python's tests are marked by their fixtures, which left 640 of 1,370 and took 28 s on one core.
 
 `OldLogsTest` took 112 s of CPU. The quick check runs the one of its four methods that compares every answer and snapshot.
+
+Maven tests a module only after those that it depends on, which left cores idle for the last 90 s. So the quick unit tests run as two chains, with the same classes.
+With one chain the check took 227 s, of which 88 went in building and linting after a change to `protocol` and many others. With two it took 139 s after a change to `node`.
 
 ## Cores for each stage
 
