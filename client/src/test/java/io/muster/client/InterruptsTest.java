@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.ScriptedCluster.Received;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -70,6 +72,7 @@ class InterruptsTest {
         assertRefused(trees.incrementAndGetAsync());
 
         sent.answer(1);
+        assertThat(add.isDone()).isTrue();
         assertThat(add.cancel(true)).isFalse();
         assertRefused(trees.incrementAndGetAsync());
 
@@ -81,8 +84,7 @@ class InterruptsTest {
         return Stream.of(
                 Named.of("get", CompletableFuture::get),
                 Named.of("a timed get", future -> future.get(0, SECONDS)),
-                Named.of("getNow", future -> future.getNow(null)),
-                Named.of("isDone", future -> assertThat(future.isDone()).isTrue()));
+                Named.of("getNow", future -> future.getNow(null)));
     }
 
     @ParameterizedTest
@@ -132,6 +134,23 @@ class InterruptsTest {
         cluster.takeAll();
 
         assertRefused(call.apply(ada));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsAChainWhoseCallerStoppedWaitingForOneOfItsCalls(boolean readsWholeChain) {
+        List<CompletableFuture<Long>> adds = new ArrayList<>();
+        Function<Muster, CompletableFuture<Long>> calls = next -> {
+            adds.add(next.counter("trees").incrementAndGetAsync());
+            return adds.get(adds.size() - 1);
+        };
+        var chain = ada.chainAsync(calls);
+        timeOut(adds.get(0));
+        cluster.next().answer(1);
+        assertRefused(ada.chainAsync(calls));
+
+        assertThat((readsWholeChain ? chain : adds.get(0)).join()).isEqualTo(1);
+        assertThat(ada.chainAsync(calls)).isNotDone();
     }
 
     @Test

@@ -14,10 +14,13 @@ final class ChainRequest<T> extends Request<T> {
 
     ChainRequest(Owner owner, CallOptions options, Kind kind, Chain chain, CompletableFuture<T> result) {
 
-        super(owner, options, kind, ignored -> result.join());
+        super(owner, options, kind, ignored -> result.copy().join()); // To join a link would count as reading it.
 
         this.result = result;
         body = chain;
+        for (int i = 0; i < chain.count(); i++) {
+            chain.link(i).whole = this;
+        }
     }
 
     @Override

@@ -97,8 +97,11 @@ public class Request<T> extends CompletableFuture<T> {
 
     public @Nullable String clusterId;
 
-    /** Whether a caller has been shown that it has ended. */
+    /** Whether a caller has been given its outcome. */
     public volatile boolean isRead;
+
+    /** The request that the engine gets for it, which for a chain's link is the chain's. */
+    public Request<?> whole = this;
 
     // Guarded by the engine.
     /** Set while it has no outcome. */
@@ -215,16 +218,7 @@ public class Request<T> extends CompletableFuture<T> {
 
     @Override
     public T getNow(T ifAbsent) {
-        return super.isDone() ? join() : ifAbsent;
-    }
-
-    @Override
-    public boolean isDone() {
-        boolean isDone = super.isDone();
-        if (isDone) {
-            isRead = true;
-        }
-        return isDone;
+        return isDone() ? join() : ifAbsent;
     }
 
     /** For a blocking call whose thread has been interrupted, perhaps too late to give the request up. */
@@ -237,7 +231,7 @@ public class Request<T> extends CompletableFuture<T> {
         if (collected) {
             throw new IllegalStateException("a chain's calls have no results until the whole chain has been sent");
         }
-        if (!super.isDone()) {
+        if (!isDone()) {
             owner.checkMayBlock();
         }
     }

@@ -29,7 +29,7 @@ final class UnreadCalls {
         for (Request<?> earlier : requests) {
             if (request.kind == Request.Kind.CHECKPOINT
                     || requests.size() > MOST_COMPARED
-                    || earlier.body.equals(request.body)) {
+                    || earlier.whole.body.equals(request.body)) {
                 throw new IllegalStateException(request.describe() + " cannot follow " + earlier.describe()
                         + ", which a timeout or an interrupt did not stop, and which might then run twice: read that call's future, "
                         + "or resume. To limit a call's time, use withDeadline");
@@ -42,6 +42,6 @@ final class UnreadCalls {
     }
 
     private static boolean isUnread(Request<?> request) {
-        return request.holdsNumber && !request.isRead;
+        return request.whole.holdsNumber && !request.isRead && !request.whole.isRead;
     }
 }
