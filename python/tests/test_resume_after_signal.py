@@ -198,6 +198,67 @@ print(count_or_refusal(), asyncio.run(main()))
     assert output_of(python("-c", program, run)) == "1 2\n"
 
 
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_handler_that_cancels_a_task_just_as_it_returns_a_result_counts_too(run, kind):
+    async def add():
+        count = await outcome(me.counter("c").add())
+        signal.raise_signal(signal.SIGUSR1)
+        return count
+
+    async def main():
+        with pytest.raises(asyncio.CancelledError):
+            await asyncio.ensure_future(add())
+        with must_resume():
+            await outcome(me.counter("c").add())
+        assert [await outcome(call()) for call in (me.resume, me.counter("c").add)] == [None, 1]
+
+    with (
+        handled_by(lambda *_: asyncio.current_task().cancel()),
+        contextlib.closing(kind(namespace=run, name="a")) as me,
+    ):
+        asyncio.run(main())
+
+
+def test_a_signal_beside_another_cancellation_does_not(ada):
+    async def sleep():
+        try:
+            await asyncio.sleep(60)
+        finally:
+            signal.raise_signal(signal.SIGUSR1)
+
+    ada.counter("c").add()
+    with handled_by(lambda *_: None), pytest.raises(asyncio.TimeoutError):
+        asyncio.run(asyncio.wait_for(sleep(), 0.01))
+    assert ada.counter("c").add() == 2
+
+
+def test_a_handler_that_c_code_has_put_over_pythons_stays(run):
+    program = f"""{PRELUDE}
+import faulthandler
+faulthandler.register(signal.SIGINT, sys.stdout)
+print(count_or_refusal(), flush=True)
+press_ctrl_c()
+print(count_or_refusal())
+"""
+    first, *traceback, last = output_of(python("-c", program, run)).splitlines()
+    assert (first, last) == ("1", "2")
+    assert "in press_ctrl_c" in "".join(traceback)
+
+
+def test_the_package_can_be_imported_afresh(run):
+    program = f"""{PRELUDE}
+count_or_refusal()
+for module in [name for name in sys.modules if name.split(".")[0] == "muster"]:
+    del sys.modules[module]
+import muster
+ada = muster.Client(namespace=sys.argv[1], name="bob")
+print(count_or_refusal())
+press_ctrl_c()
+print(count_or_refusal())
+"""
+    assert output_of(python("-c", program, run)).split() == ["2", "refused"]
+
+
 def test_a_process_that_numbers_no_calls_keeps_the_interpreters_functions(run):
     program = f"""{PRELUDE}
 import _signal

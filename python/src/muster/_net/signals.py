@@ -11,12 +11,14 @@ from functools import wraps
 from types import FrameType
 
 from .._typing import Any, Callable
-from .interrupts import is_from_builtin
+from .interrupts import is_from_handler
 
 #: Programs keep references to the public module's functions, but those look up this one's at each call.
 _signal: Any = sys.modules["_signal"]
 _install, _installed = _signal.signal, _signal.getsignal
 _NUMBERS = sorted(_signal.valid_signals())
+#: More than any system's `struct sigaction` takes.
+_ACTION_BYTES = 1024
 
 _raised = 0
 _checked_handlers: list[object] = []
@@ -33,6 +35,22 @@ class _Witness:
         except BaseException:
             _raised += 1  # Only another handler's exception can skip this, and that one is counted.
             raise
+        _watch_cancellation()
+
+
+def _watch_cancellation() -> None:
+    """If a handler cancels the running task, as `asyncio.run`'s does, the task may end with that for its result."""
+    asyncio: Any = sys.modules.get("asyncio")
+    if hasattr(asyncio, "current_task") and (loop := asyncio._get_running_loop()) is not None:
+        task = asyncio.current_task()
+        if getattr(task, "_must_cancel", False):
+            loop.call_soon(_count_if_cancelled, task)  # Before its waiters wake, or its next `await` raises.
+
+
+def _count_if_cancelled(task: Any) -> None:
+    global _raised
+    if task.cancelled():
+        _raised += 1
 
 
 def exceptions_so_far() -> int:
@@ -48,9 +66,21 @@ def watch() -> bool:
         _signal.getsignal, _signal.signal = _get_handler, _set_handler
         for number, handler in zip(_NUMBERS, handlers):
             if callable(handler) and not isinstance(handler, _Witness):
-                _set_handler(number, handler)
+                _wrap(number, handler)
         _checked_handlers = handlers
     return True
+
+
+def _wrap(number: int, handler: object) -> None:
+    """Keeps the system's action: gevent and extensions put their own over Python's, and asyncio sets flags."""
+    import ctypes
+
+    sigaction, action = ctypes.CDLL(None).sigaction, ctypes.create_string_buffer(_ACTION_BYTES)
+    sigaction(number, None, action)
+    try:
+        _set_handler(number, handler)
+    finally:
+        sigaction(number, action, None)
 
 
 def _runs_handlers() -> bool:
@@ -58,7 +88,7 @@ def _runs_handlers() -> bool:
     try:
         _install(_signal.SIGKILL, _signal.SIG_DFL)
     except (ValueError, OSError) as error:  # Other threads may not ask, and the system refuses the main one.
-        if not is_from_builtin(error):
+        if is_from_handler(error):
             raise
         return isinstance(error, OSError)
     return True
