@@ -11,6 +11,7 @@ from conftest import eventually, fails_with
 
 import muster
 from muster import ChainBrokenError, DidNotHappenError, OutcomeUnknownError, Status
+from muster._engine.progress import ChainProgress
 
 
 @pytest.fixture
@@ -140,6 +141,25 @@ def test_a_chain_whose_caller_is_cancelled_just_as_it_ends_can_be_repeated(run):
             assert await add_twice(ada) == [3, 4]
 
     asyncio.run(main())
+
+
+def test_a_reruns_chain_goes_on_after_the_loop_has_swallowed_a_signal_amid_its_answers(run, monkeypatch):
+    def interrupted(*arguments):
+        if (result := on_part(*arguments)) is not None and interrupts:
+            raise interrupts.pop()
+        return result
+
+    async def add_twice():
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: swallowed.append(context["exception"]))
+        async with muster.AsyncClient(namespace=run, name="ada") as ada, ada.chain() as chain:
+            pending = chain.counter("sum").add(), chain.counter("sum").add()
+        return [each.result() for each in pending]
+
+    on_part, alarm, swallowed = ChainProgress.on_part, TimeoutError(), []
+    interrupts = [alarm]
+    assert asyncio.run(add_twice()) == [1, 2]
+    monkeypatch.setattr(ChainProgress, "on_part", interrupted)
+    assert (asyncio.run(add_twice()), swallowed) == ([1, 2], [alarm])
 
 
 @pytest.mark.parametrize(
