@@ -31,7 +31,8 @@ def test_no_modules_import_each_other():
 
 
 def part_of(module):
-    return ".".join(module.split(".")[:2])
+    package = ".".join(MODULES[module].parent.relative_to(SOURCES).parts)
+    return module if package == "muster" else package
 
 
 def test_no_packages_import_each_other():

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import eventually, fails_with
+from test_closing import has_waiter
 from test_traces import ScriptedClient, answer, request
 
 import muster
@@ -166,6 +167,18 @@ def test_a_late_twin_may_save_the_checkpoint_from_which_a_rerun_went_on(run, is_
         late.checkpoint(b"")
         assert late.counter("ends").add() == 1
     assert call_after_step_and_loop(run, "resumes") == 1
+
+
+def test_a_step_may_come_while_a_take_waits_in_one_run_and_after_it_in_another(run, client):
+    with ThreadPoolExecutor() as pool, worker(run) as first:
+        waiting = pool.submit(first.queue("jobs").take)
+        eventually(lambda: has_waiter(client, "jobs"))
+        first.step("beside").counter("c").add()
+        client.queue("jobs").put("a")
+        assert (waiting.result(), first.counter("ends").add()) == ("a", 1)
+    with worker(run) as rerun:
+        assert rerun.queue("jobs").take() == "a"
+        assert (rerun.step("beside").counter("c").add(), rerun.counter("ends").add()) == (1, 1)
 
 
 def test_a_late_twin_cannot_replace_a_checkpoint_that_came_before_another_threads_step(run):

@@ -87,6 +87,28 @@ def what_a_holder_has_dropped_is_not_kept_for_it(run, client):
     eventually(client.semaphore("dropped").available)
 
 
+TWO_JOBS = """
+import asyncio, ctypes, sys
+import muster
+
+async def job(client):
+    async with client.queue("two jobs").receive():
+        ctypes.PyDLL(None).sleep(seconds.pop())
+
+async def main():
+    async with muster.AsyncClient(namespace=sys.argv[1]) as client:
+        await client.ready()
+        jobs = asyncio.gather(job(client), job(client))
+        await asyncio.sleep(1)
+        for item in "xy":  # This blocks the loop, so both grants come in one turn.
+            muster.Client(namespace=sys.argv[1]).queue("two jobs").put(item)
+        ctypes.PyDLL(None).usleep(200_000)
+        await jobs
+
+seconds = [0, 15]
+asyncio.run(main())
+"""
+
 HELD_UP = """
 import ctypes, sys
 import muster
@@ -125,6 +147,10 @@ def job():
     with lock.hold():
         pass
 """
+
+
+def a_job_that_has_yet_to_wake_can_still_confirm_its_item(run, client):
+    assert (output_of(python("-c", TWO_JOBS, run)), client.queue("two jobs").size()) == ("", 0)
 
 
 def a_thread_that_is_held_up_gets_no_expired_permit(run, client):
@@ -326,6 +352,7 @@ def test_what_takes_more_than_a_term(run, client):
 
 def test_no_lease_goes_without_a_standby(run, client):
     stories = [
+        a_job_that_has_yet_to_wake_can_still_confirm_its_item,
         a_thread_that_is_held_up_gets_no_expired_permit,
         the_standby_outlives_a_signal_to_the_whole_job,
         a_new_standby_is_told_of_earlier_leases,

@@ -19,6 +19,16 @@ def test_a_run_whose_twin_has_taken_over_unnoticed_gets_that_ones_item(run, clie
     with worker(run) as late, worker(run) as ahead:
         assert [me.counter("c").add() for me in (late, ahead)] == [1, 1]
         assert ahead.queue("jobs").take() == late.queue("jobs").take() == "x"
+    assert list(iter(client.queue("jobs").poll, None)) == ["y"]
+
+
+def test_an_item_goes_back_if_a_twin_found_none_at_that_call(run, client):
+    with worker(run) as late, worker(run) as ahead:
+        assert [me.counter("c").add() for me in (late, ahead)] == [1, 1]
+        assert ahead.queue("jobs").take(limit=0) is None
+        client.queue("jobs").put("x")
+        assert late.queue("jobs").take(limit=0) is None
+    assert client.queue("jobs").poll() == "x"
 
 
 ROUNDS = 8

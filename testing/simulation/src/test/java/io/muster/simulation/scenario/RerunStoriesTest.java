@@ -229,6 +229,21 @@ class RerunStoriesTest extends TaskStory {
         assertThat(callAfterStepAndLoop("resumes").number()).isEqualTo(2);
     }
 
+    @Test
+    void aStepMayComeWhileATakeWaitsInOneRunAndAfterItInAnother() {
+        for (boolean waits : new boolean[] {true, false}) {
+            SimulatedClient ada = clientNamed("ada", c);
+            var item = ada.muster().queue(ON_A).takeAsync();
+            world.runFor(SECOND);
+            assertThat(item.isDone()).isNotEqualTo(waits);
+            grow(ada, "steps", 0);
+            valueOf(clientOf(c).muster().queue(ON_A).putAsync(waits));
+            assertThat(valueOf(item)).isEqualTo(true);
+
+            assertReturns(ada.follow(ada.muster().counter(ON_B).incrementAndGetAsync()), 2);
+        }
+    }
+
     private SimulatedClient runPastStepAndLoop(boolean isInside) {
         SimulatedClient ada = clientNamed("ada", c);
         if (!isInside) {
