@@ -37,7 +37,7 @@ So clients of 0.6.0 keep working, with their old faults, until they are replaced
 | The first run | Its rerun |
 |---|---|
 | Only took | Carries on unchanged. |
-| Confirmed an item, under a number or a key | Takes the same item, and carries on. The key 1 in an old checkpoint still gives the context 0. |
+| Confirmed an item, under a number or a key | Takes the same item. The key 1 in an old checkpoint still gives the context 0. A recorded call behind it [may get `DIVERGED`](checking-the-plain-rules.md#workers-that-060-left-half-done). |
 | Died while it held an item | The item returns to its queue. |
 | Released an item, under a number or a key, and went on | `DIVERGED` there, and nothing is taken. |
 | Passed a step's release in a checkpoint that had no room | `DIVERGED` at that step, also after later checkpoints. |

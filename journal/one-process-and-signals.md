@@ -60,7 +60,7 @@ installed, and everyone who asks is given the object that was installed. `asynci
 The tests of both rules also passed on Python 3.9 and 3.14, without gevent and eventlet.
 
 Two limits remain. Handlers that exist before the first numbered call are installed afresh, which undoes `siginterrupt` and a handler that C code has put over them.
-An exception that another thread injects comes through no handler, and is not noticed.
+An exception that another thread injects comes through no handler, and is not noticed. [An independent check](checking-the-plain-rules.md) later ended the first.
 
 ## Workers that 0.6.0 left half done
 
