@@ -70,10 +70,10 @@ A roll now syncs the folder after the deletion.
 |---|---|
 | No version in packets' headers | The simulator's check of marks |
 | Open packets not sent before the raise | `RaisedPacketsTest` |
-| Reads not held; no refusal at the relay; roster ignored; map not raised after a trial; no snapshot after the raise | One story each of `RollingUpgradeStoriesTest` |
+| Reads not held; no refusal at the relay; roster ignored; map not raised after a trial; no snapshot after the raise | `RollingUpgradeStoriesTest`, for each of them |
 | A group at version 6 runs a new method | `VersionTest` |
 
-The last two of those faults survived my first tests: the stories' small logs set off snapshots anyway, and the relay's refusal hid the group's.
+The missing snapshot and the method at version 6 survived my first tests: the stories' small logs set off snapshots anyway, and the relay's refusal hid the group's.
 
 On three real nodes with 60 MiB of values and one counting client, on a busy machine, `upgrade finish` took 1.7 s with the start of its JVM, and the longest call meanwhile took 89 ms (one run).
 In six more runs the command was killed together with one node or all three, within 40 ms of each of its three steps. Each time a second run finished the upgrade, and every call counted once.
