@@ -19,6 +19,7 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.server.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -92,17 +93,17 @@ class UnrulyClientsIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"HELLO, -1, upgrade the client", "HELLO, 1, upgrade the cluster", "PEER_HELLO, 9, the same release"})
-    void otherVersionsAreToldWhatToUpgrade(String greeting, int ahead, String advice) throws IOException {
+    @CsvSource({"HELLO, 5, upgrade the client", "HELLO, 8, upgrade the cluster", "PEER_HELLO, 15, the same release"})
+    void otherVersionsAreToldWhatToUpgrade(String greeting, int version, String advice) throws IOException {
         ByteWriter hello = new ByteWriter();
         int begun = Frames.begin(hello, greeting.equals("HELLO") ? Frames.HELLO : Frames.PEER_HELLO);
-        hello.i32(Frames.MAGIC).varint(Frames.VERSION + ahead).text("").endSection(begun);
+        hello.i32(Frames.MAGIC).varint(version).text("").endSection(begun);
         Socket socket = connect();
         socket.getOutputStream().write(hello.toArray());
         assertThat(readFrame(socket))
                 .startsWith(Frames.GOODBYE, Status.MALFORMED.code())
                 .asString(UTF_8)
-                .contains("version " + (Frames.VERSION + ahead), "version " + Frames.VERSION, advice);
+                .contains("version " + version, "version " + Versions.CURRENT, advice);
     }
 
     @Test
