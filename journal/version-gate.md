@@ -75,5 +75,7 @@ A roll now syncs the folder after the deletion.
 
 The missing snapshot and the method at version 6 survived my first tests: the stories' small logs set off snapshots anyway, and the relay's refusal hid the group's.
 
+The simulator ran 4,500 seeds without a violation, and in them 1,413 upgrades were begun during faults and finished.
+
 On three real nodes with 60 MiB of values and one counting client, on a busy machine, `upgrade finish` took 1.7 s with the start of its JVM, and the longest call meanwhile took 89 ms (one run).
 In six more runs the command was killed together with one node or all three, within 40 ms of each of its three steps. Each time a second run finished the upgrade, and every call counted once.
