@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ enum Container {
             Map.entry(LinkedList.class, LINKED_LIST),
             Map.entry(ArrayDeque.class, ARRAY_DEQUE),
             Map.entry(HashSet.class, HASH_SET),
+            Map.entry(SteadyHashSet.class, HASH_SET),
             Map.entry(HashMap.class, HASH_MAP),
             Map.entry(LinkedHashMap.class, LINKED_MAP),
             Map.entry(List.of().getClass(), FIXED_LIST),
@@ -88,6 +91,20 @@ enum Container {
         @Override
         public boolean containsKey(@Nullable Object key) {
             return super.containsKey(Objects.requireNonNull(key));
+        }
+    }
+
+    /** A hash set whose items' hash codes differ between JVMs. It claims no order, so that each save sorts it again. */
+    private static final class SteadyHashSet extends LinkedHashSet<@Nullable Object> {
+        private static final long serialVersionUID = 1L;
+
+        SteadyHashSet(Collection<?> items) {
+            super(items);
+        }
+
+        @Override
+        public Spliterator<@Nullable Object> spliterator() {
+            return Spliterators.spliterator(this, Spliterator.DISTINCT);
         }
     }
 
@@ -148,7 +165,10 @@ enum Container {
                 };
             case Set<?> set ->
                 switch (this) {
-                    case HASH_SET -> set.stream().allMatch(Container::hashesAlikeEverywhere) ? new HashSet<>(set) : set;
+                    case HASH_SET ->
+                        set.stream().allMatch(Container::hashesAlikeEverywhere)
+                                ? new HashSet<>(set)
+                                : new SteadyHashSet(set);
                     case ENUM_SET -> enumSetOf(set, item);
                     case FIXED_SET -> Collections.unmodifiableSet(new SteadySet(set));
                     default -> set;

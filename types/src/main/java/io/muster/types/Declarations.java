@@ -58,10 +58,22 @@ final class Declarations {
                 .orElse(null);
     }
 
+    /** Whether a field is declared to hold a set with a container in it. */
+    boolean hasContainersInSets() {
+        return fields.stream()
+                .flatMap(field -> within(field.getGenericType()))
+                .filter(Declarations::isSet)
+                .flatMap(set -> within(set).skip(1))
+                .anyMatch(part -> part instanceof ParameterizedType || part == Object.class);
+    }
+
     private static boolean isSetWithArrays(Type type) {
-        return type instanceof ParameterizedType generic
-                && Set.class.isAssignableFrom((Class<?>) generic.getRawType())
+        return isSet(type)
                 && within(type).anyMatch(part -> part == NdArray.class || (part instanceof Class<?> c && c.isArray()));
+    }
+
+    private static boolean isSet(Type type) {
+        return type instanceof ParameterizedType generic && Set.class.isAssignableFrom((Class<?>) generic.getRawType());
     }
 
     private static Stream<Type> typesOf(Method method) {

@@ -25,16 +25,20 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites one method to report its calls, loops and arrays to the {@link Meter}, and to use {@link StrictMath} and {@link
- * Sameness}.
+ * Rewrites one method to report its calls, loops and arrays to the {@link Meter}, and to use {@link StrictMath}, {@link
+ * FixedCopies} and {@link Sameness}.
  */
 final class Metering implements CodeTransform {
     private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
     private static final ClassDesc SAMENESS = ClassDesc.of(Sameness.class.getName());
     private static final MethodTypeDesc COMPARES =
             MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object, ConstantDescs.CD_Object);
+    private static final MethodTypeDesc REQUIRES_TIE =
+            MethodTypeDesc.of(ConstantDescs.CD_int, ConstantDescs.CD_int, ConstantDescs.CD_boolean);
+    private static final ClassDesc FIXED_COPIES = ClassDesc.of(FixedCopies.class.getName());
     private static final ClassDesc MATH = ClassDesc.of(Math.class.getName());
     private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
     private static final MethodTypeDesc TAKES_DEPTH = MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_int);
@@ -43,8 +47,9 @@ final class Metering implements CodeTransform {
             "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "exp", "expm1", "log",
             "log10", "log1p", "pow", "cbrt", "hypot");
 
-    /** In these, {@code this == other} is only a short cut to the answer that equal objects get anyway. */
-    private static final Set<String> COMPARISONS = Set.of("equals", "compareTo", "compare");
+    /** In these methods of these interfaces, {@code this == other} is only a short cut to a tie. */
+    private static final Set<String> COMPARISONS =
+            Set.of("java/lang/Comparable.compareTo", "java/util/Comparator.compare");
 
     private final Set<Label> passed = new HashSet<>();
 
@@ -56,11 +61,13 @@ final class Metering implements CodeTransform {
 
     private int meter;
     private int depth;
+    private int wasInDoubt;
 
     Metering(MethodModel method) {
-        lastComparedSlot = COMPARISONS.contains(method.methodName().stringValue())
-                ? method.methodTypeSymbol().parameterCount()
-                : -1;
+        boolean isComparison = method.methodTypeSymbol().returnType().equals(ConstantDescs.CD_int)
+                && method.parent().orElseThrow().interfaces().stream()
+                        .anyMatch(face -> COMPARISONS.contains(face.asInternalName() + "." + method.methodName()));
+        lastComparedSlot = isComparison ? method.methodTypeSymbol().parameterCount() : -1;
     }
 
     @Override
@@ -70,6 +77,10 @@ final class Metering implements CodeTransform {
         code.invokestatic(METER, "current", MethodTypeDesc.of(METER)).dup().astore(meter);
         code.invokevirtual(METER, "enter", MethodTypeDesc.of(ConstantDescs.CD_int))
                 .istore(depth);
+        if (lastComparedSlot >= 0) {
+            wasInDoubt = code.allocateLocal(TypeKind.INT);
+            code.iconst_0().istore(wasInDoubt);
+        }
     }
 
     @Override
@@ -85,23 +96,32 @@ final class Metering implements CodeTransform {
                 if (passed.contains(jump.target())) {
                     report(code, "step");
                 }
-                if (!isShortCut && (jump.opcode() == Opcode.IF_ACMPEQ || jump.opcode() == Opcode.IF_ACMPNE)) {
+                boolean asksIfSame = jump.opcode() == Opcode.IF_ACMPEQ || jump.opcode() == Opcode.IF_ACMPNE;
+                if (asksIfSame && isShortCut) {
+                    code.dup2().invokestatic(SAMENESS, "isInDoubt", COMPARES);
+                    code.iload(wasInDoubt).ior().istore(wasInDoubt);
+                } else if (asksIfSame) {
                     code.invokestatic(SAMENESS, "isSame", COMPARES)
                             .branch(jump.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, jump.target());
                     return;
                 }
             }
-            case ReturnInstruction _ -> report(code, "leave");
+            case ReturnInstruction _ -> {
+                if (lastComparedSlot >= 0) {
+                    code.iload(wasInDoubt).invokestatic(SAMENESS, "requireTie", REQUIRES_TIE);
+                }
+                report(code, "leave");
+            }
             case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ ->
                 code.invokestatic(METER, "allocate", MethodTypeDesc.of(ConstantDescs.CD_int, ConstantDescs.CD_int));
             case InvokeInstruction call
-            when isInexact(call.owner().asSymbol(), call.name().stringValue()) -> {
-                code.invokestatic(STRICT_MATH, call.name().stringValue(), call.typeSymbol());
+            when standInFor(call.owner().asSymbol(), call.name().stringValue()) instanceof ClassDesc standIn -> {
+                code.invokestatic(standIn, call.name().stringValue(), call.typeSymbol());
                 return;
             }
             case InvokeDynamicInstruction site -> {
                 ConstantDesc[] arguments =
-                        site.bootstrapArgs().stream().map(Metering::strict).toArray(ConstantDesc[]::new);
+                        site.bootstrapArgs().stream().map(Metering::withStandIn).toArray(ConstantDesc[]::new);
                 code.invokedynamic(DynamicCallSiteDesc.of(
                         site.bootstrapMethod(), site.name().stringValue(), site.typeSymbol(), arguments));
                 return;
@@ -112,14 +132,20 @@ final class Metering implements CodeTransform {
     }
 
     /** A method reference, such as {@code Math::exp}, is an argument of a call site. */
-    private static ConstantDesc strict(ConstantDesc argument) {
-        return argument instanceof DirectMethodHandleDesc method && isInexact(method.owner(), method.methodName())
-                ? MethodHandleDesc.of(method.kind(), STRICT_MATH, method.methodName(), method.lookupDescriptor())
+    private static ConstantDesc withStandIn(ConstantDesc argument) {
+        return argument instanceof DirectMethodHandleDesc method
+                        && standInFor(method.owner(), method.methodName()) instanceof ClassDesc standIn
+                ? MethodHandleDesc.of(
+                        DirectMethodHandleDesc.Kind.STATIC, standIn, method.methodName(), method.lookupDescriptor())
                 : argument;
     }
 
-    private static boolean isInexact(ClassDesc owner, String method) {
-        return owner.equals(MATH) && INEXACT.contains(method);
+    /** The class whose static method of that name is called instead, if there is one. */
+    private static @Nullable ClassDesc standInFor(ClassDesc owner, String method) {
+        if (owner.equals(ConstantDescs.CD_Set) || owner.equals(ConstantDescs.CD_Map)) {
+            return method.equals("copyOf") ? FIXED_COPIES : null;
+        }
+        return owner.equals(MATH) && INEXACT.contains(method) ? STRICT_MATH : null;
     }
 
     private void report(CodeBuilder code, String event) {

@@ -12,12 +12,28 @@ public final class Sameness {
     /** Ends the call if the answer could depend on copying. */
     @SuppressWarnings("ReferenceEquality")
     public static boolean isSame(@Nullable Object one, @Nullable Object other) {
-        if (one != other && one != null && other != null && isCopied(one) && one.equals(other)) {
-            throw Meter.current()
-                    .stop("compared two equal " + one.getClass().getSimpleName()
-                            + " objects with == or !=, but what is stored or sent is a copy: use equals");
+        if (isInDoubt(one, other)) {
+            throw refusal();
         }
         return one == other;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean isInDoubt(@Nullable Object one, @Nullable Object other) {
+        return one != other && one != null && other != null && isCopied(one) && one.equals(other);
+    }
+
+    /** At the end of a comparison. If it has missed its short cut to 0 for a copy, the long way must lead there too. */
+    public static int requireTie(int order, boolean wasInDoubt) {
+        if (wasInDoubt && order != 0) {
+            throw refusal();
+        }
+        return order;
+    }
+
+    private static Error refusal() {
+        return Meter.current()
+                .stop("compared two equal objects with == or !=, but what is stored or sent is a copy: use equals");
     }
 
     private static boolean isCopied(Object value) {

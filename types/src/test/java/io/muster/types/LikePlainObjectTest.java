@@ -73,6 +73,7 @@ class LikePlainObjectTest {
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(9 - n); return "" + f;
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); return "" + f;
     TreeSet<Long> f = new TreeSet<>(); PriorityQueue<Long> g = new PriorityQueue<>(Comparator.reverseOrder()); LinkedList<Long> h = new LinkedList<>(); | f.add(9 - n); g.add(n % 3); g.add(n); h.push(n); return f.first() + " " + g + h;
+    record J(long p, long id) implements Comparable<J> { public int compareTo(J o) { return Long.compare(p, o.p); } } AbstractQueue<J> f = new PriorityQueue<>(Comparator.reverseOrder()); | f.add(new J(n % 2, n)); f.add(new J(1, -n)); return "" + f;
     Set<Object> f = new HashSet<>(); | return f.add(7) + " " + f.add(7L) + f.add(0.1f) + f.add((short) 7) + f.add((byte) 7) + f.size();
     record K(Object id) {} Set<K> f = new HashSet<>(); | return "" + f.add(new K(7));
     Set<List<Long>> f = new HashSet<>(); | return "" + f.add(List.of(n % 2));
@@ -104,7 +105,7 @@ class LikePlainObjectTest {
     TreeSet<Long> all = new TreeSet<>(); Set<Long> f; | f = all.headSet(5L); | copy it into
     List<Long> all = new ArrayList<>(), f; | f = Collections.unmodifiableList(all); | copy it into
     List<Long> f; | f = Arrays.asList(1L); | copy it into
-    Map<Long, Long> f; | f = new LinkedHashMap<>(4, 1, true); | copy it into
+    Map<Long, Long> f; | f = new LinkedHashMap<>(4, 1, true); | remove a key and put it again
     List<Long> f; | f = new ArrayList<>() { public int size() { return 0; } }; | copy it into
     record Q(long n) implements Collection<Long> { public int size() { return 0; } public boolean isEmpty() { return true; } public boolean contains(Object o) { return true; } public Iterator<Long> iterator() { return List.<Long>of().iterator(); } public Object[] toArray() { return null; } public <T> T[] toArray(T[] a) { return a; } public boolean add(Long x) { return false; } public boolean remove(Object o) { return false; } public boolean containsAll(Collection<?> c) { return true; } public boolean addAll(Collection<? extends Long> c) { return false; } public boolean removeAll(Collection<?> c) { return false; } public boolean retainAll(Collection<?> c) { return false; } public void clear() {} } Collection<Long> f; | f = new Q(1); | copy it into
     Set<Long> f; | f = new TreeSet<>(Comparator.comparing(x -> -x)); | a comparator cannot be stored
@@ -143,6 +144,20 @@ class LikePlainObjectTest {
     void comparingACopyWithItsOriginalByIdentityIsRefused(String fields) throws Exception {
         assertThat(refusalsOf(
                         fields, "try { return \"\" + (n == 2 && f == NONE); } catch (Throwable e) { return \"\"; }"))
+                .singleElement()
+                .asString()
+                .contains("use equals");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    record R() {} int compare(R a, R b) { return a == b ? 1 : 0; } | compare(f, g)
+    record R() {} static boolean equals(R a, R b) { return a == b; } | equals(f, g)
+    record R() implements Comparable<R> { public int compareTo(R o) { return this == o ? 0 : 1; } } | f.compareTo(g)
+    record R() {} static class By implements Comparator<R> { public int compare(R a, R b) { return a != b ? -1 : 0; } } | new By().compare(f, g)
+    """)
+    void identityIsRefusedInAComparisonWhoseAnswerDependsOnIt(String members, String comparison) throws Exception {
+        assertThat(refusalsOf(members + "R f = new R(), g = f;", "return n == 2 ? \"\" + " + comparison + " : \"\";"))
                 .singleElement()
                 .asString()
                 .contains("use equals");

@@ -207,6 +207,22 @@ class NewVersionTest {
         assertThat(call()).isEqualTo(shown);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Queue<Long> f = new PriorityQueue<>(); | Queue<Long> f; | [1, 5, 3]
+    Set<Long> f = new TreeSet<>(); | Set<Long> f; | [1, 3, 5]
+    TreeSet<Long> f = new TreeSet<>(Comparator.reverseOrder()); | TreeSet<Long> f; | [5, 3, 1]
+    Set<Long> f = new TreeSet<>(); | List<Long> f; | [3, 5, 1]
+    Queue<Long> f = new PriorityQueue<>(); | Queue<Long> f = new ArrayDeque<>(); | [3, 5, 1]
+    PriorityQueue<Long> f = new PriorityQueue<>(Comparator.reverseOrder()); | PriorityQueue<Long> f = new PriorityQueue<>(); | [1, 5, 3]
+    """)
+    void aSortedFieldKeepsItsOrderUnlessANewInitialValueHasAnother(String before, String after, String shown)
+            throws IOException {
+        deployAndCall(before + "{ f.add(5L); f.add(3L); }");
+        deploy(after, "f.add(1L);");
+        assertThat(call()).isEqualTo(shown);
+    }
+
     @Test
     void aLinkedMapKeepsItsOrderWhileItsRecordsChange() throws IOException {
         deployAndCall("""

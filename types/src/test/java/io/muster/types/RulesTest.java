@@ -176,6 +176,49 @@ class RulesTest {
     }
 
     @Test
+    void aRecordThatCopiesItsContainersIsRestoredInAnOrderThatReplicasShare() throws IOException {
+        TypeJar jar = new TypeJar(Jars.of(scratch, """
+            record R(Set<Long> a, Map<Long, Long> b) { R { a = Set.copyOf(a); b = Map.copyOf(b); } }
+            @SharedType("probe") interface Face { String poke(long n); }
+            class Code implements Face {
+                R f = new R(Set.of(0L, 7L, 14L, 21L, 28L), Map.of(0L, 0L, 7L, 0L, 14L, 0L, 21L, 0L, 28L, 0L));
+                public String poke(long n) { return f.a() + " " + Optional.of(f.b()).map(Map::copyOf).get().keySet(); }
+            }
+            """));
+        assertThat(poke(jar, poke(jar, Program.BLANK, 0).state(), 0).result())
+                .isEqualTo(Values.result("[0, 7, 14, 21, 28] [0, 7, 14, 21, 28]"));
+    }
+
+    /** So replicas agree, though each fills it from a {@code Set.of} in an order of its own. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    enum T { A, B } | T.values()[(int) n]
+    record T(long n) {} | new T(n)
+    """)
+    void aHashSetIsStoredAlikeInWhateverOrderItWasFilled(String item, String made) throws IOException {
+        TypeJar jar = new TypeJar(Jars.probe(scratch, item + """
+            Set<T> f = new HashSet<>();
+            T make(long n) { return %s; }
+            public long poke(long n) { f.clear(); f.add(make(n)); f.add(make(1 - n)); return 0; }
+            """.formatted(made)));
+        byte[] state = poke(jar, Program.BLANK, 0).state();
+        assertThat(poke(jar, state, 1).state()).isEqualTo(poke(jar, state, 0).state());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Set<List<Long>> f; | false
+    record R(Object any) {} List<Set<R>> f; | false
+    record R(long n) {} List<Set<R>> f; | true
+    """)
+    void release060IsNotAskedToCheckATypeWhoseSetsItWouldRestoreOtherwise(String field, boolean isChecked)
+            throws IOException {
+        TypeJar jar = new TypeJar(Jars.probe(scratch, field + ADDS));
+        assertThat(poke(jar.beforeVersion7(), Program.BLANK, 1).repeatable()).isEqualTo(isChecked);
+        assertThat(poke(jar, Program.BLANK, 1).repeatable()).isTrue();
+    }
+
+    @Test
     void fixedItemsStayInASetUntilVersion7() throws IOException {
         Program program = new TypeJar(Jars.probe(scratch, """
             record Pair(List<Long> a, Set<Long> b, Map<Long, Long> c) {} Set<Pair> all = new HashSet<>();

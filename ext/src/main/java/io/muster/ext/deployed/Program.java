@@ -15,7 +15,8 @@ public interface Program {
      *
      * @param result null if the call has to wait
      * @param state the very array that was given, unless the call changed it
-     * @param repeatable false if the attempt ran out of time, memory or stack, which another might not
+     * @param repeatable false if the attempt ran out of time, memory or stack, which another might not, or if a replica
+     *     of the previous release might run it otherwise
      */
     record Run(byte @Nullable [] result, byte[] state, boolean repeatable, long nanos) {}
 
