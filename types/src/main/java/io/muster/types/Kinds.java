@@ -58,6 +58,11 @@ final class Kinds implements Conversion.Containers {
     }
 
     @Override
+    public byte[] notesIn(Object value) {
+        return of(value);
+    }
+
+    @Override
     public Object restore(Object value, Object usual, Conversion.Slot slot) {
         Container kind = kindOf(value);
         Object contents = usual;

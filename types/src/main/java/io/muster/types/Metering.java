@@ -114,10 +114,13 @@ final class Metering implements CodeTransform {
             }
             case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ ->
                 code.invokestatic(METER, "allocate", MethodTypeDesc.of(ConstantDescs.CD_int, ConstantDescs.CD_int));
-            case InvokeInstruction call
-            when standInFor(call.owner().asSymbol(), call.name().stringValue()) instanceof ClassDesc standIn -> {
-                code.invokestatic(standIn, call.name().stringValue(), call.typeSymbol());
-                return;
+            case InvokeInstruction call -> {
+                ClassDesc standIn =
+                        standInFor(call.owner().asSymbol(), call.name().stringValue());
+                if (standIn != null) {
+                    code.invokestatic(standIn, call.name().stringValue(), call.typeSymbol());
+                    return;
+                }
             }
             case InvokeDynamicInstruction site -> {
                 ConstantDesc[] arguments =
@@ -133,11 +136,14 @@ final class Metering implements CodeTransform {
 
     /** A method reference, such as {@code Math::exp}, is an argument of a call site. */
     private static ConstantDesc withStandIn(ConstantDesc argument) {
-        return argument instanceof DirectMethodHandleDesc method
-                        && standInFor(method.owner(), method.methodName()) instanceof ClassDesc standIn
-                ? MethodHandleDesc.of(
-                        DirectMethodHandleDesc.Kind.STATIC, standIn, method.methodName(), method.lookupDescriptor())
-                : argument;
+        if (!(argument instanceof DirectMethodHandleDesc method)) {
+            return argument;
+        }
+        ClassDesc standIn = standInFor(method.owner(), method.methodName());
+        return standIn == null
+                ? argument
+                : MethodHandleDesc.of(
+                        DirectMethodHandleDesc.Kind.STATIC, standIn, method.methodName(), method.lookupDescriptor());
     }
 
     /** The class whose static method of that name is called instead, if there is one. */

@@ -121,6 +121,9 @@ class LikePlainObjectTest {
     List<Long> f; | f = (List<Long>) (Object) List.of(1); | lies where a Long is declared
     io.muster.protocol.SparseLongs f = new io.muster.protocol.SparseLongs(9, new int[] {1}, new long[1]); | f.indices()[0] = 9; | indices must rise
     record R(List<Long> a) { R { if (a.isEmpty()) throw new IllegalStateException("empty"); } } R f = new R(new ArrayList<>(List.of(1L))); | f.a().clear(); | empty
+    record R(List<List<Long>> a) { R { a.replaceAll(List::copyOf); } } R f = new R(new ArrayList<>()); | f.a().add(new ArrayList<>()); | factory method
+    record R(List<Object> a) { R { a.replaceAll(x -> ((Number) x).longValue()); } } R f = new R(new ArrayList<>()); | f.a().add(1); | factory method
+    record R(SequencedMap<Long, Long> a) { R { a.putFirst(0L, 0L); } } R f = new R(new LinkedHashMap<>()); | f.a().putFirst(1L, 1L); | factory method
     record R(float[] a) { R { a[0] *= 0.99999f; } } R f; | f = new R(new float[] {1}); | factory method
     record R(Map<String, Double> a) { R { a.replaceAll((k, x) -> x * 2); } } List<R> f; | f = List.of(new R(new HashMap<>(Map.of("a", 1.0)))); | factory method
     record R(long[] a) implements Comparable<R> { public int compareTo(R o) { return Long.compare(a[0], o.a[0]); } } Queue<R> f = new PriorityQueue<>(List.of(new R(new long[] {1}), new R(new long[] {2}))); | f.peek().a()[0] = 3; | out of order

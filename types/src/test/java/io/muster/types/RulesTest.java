@@ -145,6 +145,21 @@ class RulesTest {
     }
 
     @Test
+    void sendingARecordDoesNotHideWhatItsConstructorWouldChange() throws IOException {
+        TypeJar jar = new TypeJar(Jars.of(scratch, """
+            record R(List<List<Long>> a) { R { a.replaceAll(List::copyOf); } }
+            @SharedType("probe") interface Face { R poke(long n); }
+            class Code implements Face {
+                R f = new R(new ArrayList<>());
+                public R poke(long n) { f.a().add(new ArrayList<>()); return f; }
+            }
+            """));
+        assertThat(poke(jar, Program.BLANK, 0).result())
+                .asString(StandardCharsets.UTF_8)
+                .contains("factory method");
+    }
+
+    @Test
     void aResultThatWouldLoseItsOrderFailsTheCall() throws IOException {
         TypeJar jar = new TypeJar(Jars.of(scratch, """
             @SharedType("probe") interface Face { Map<Long, Long> poke(long n); }
