@@ -10,7 +10,7 @@
 would hide failovers from rounds' times, which is when they matter. A quiet group with waiters logs an empty entry every 15 s, and at
 once after a jump.
 
-**Cost.** A step of under 30 s still counts, and an outage of over 30 s does not.
+**Cost.** A step of under 30 s still counts, and an outage of over 30 s did not, until [the log told the two apart](../true-round-times.md).
 
 **Test.** `GroupNamespacesTest.aWaitAgesThroughAFailoverButNotByAStepOfAClock`.
 

@@ -286,7 +286,13 @@ public final class Node {
                 systemCalls,
                 relays);
         roundReporter = new RoundReporter(
-                clock, outside.wallClockMillis(), systemCalls, outliers.troubles, outliers.uploads, view.commitWaits());
+                clock,
+                outside.wallClockMillis(),
+                systemCalls,
+                outliers.troubles,
+                outliers.uploads,
+                view.commitWaits(),
+                version);
         inbound = new Inbound(
                 id,
                 clock,

@@ -4,6 +4,7 @@ import io.muster.cli.common.InspectionOptions;
 import io.muster.cli.common.Json;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
+import io.muster.objects.core.HoldUp;
 import io.muster.protocol.TaskCalls;
 import io.muster.server.monitor.ExplainedRound;
 import java.util.ArrayList;
@@ -68,6 +69,11 @@ public final class ExplainCommand implements Runnable {
                 .formatted(last.isEmpty() ? "not named" : last, time(round.lateSeconds())));
         lines.add("  workers: %s; uploads: %s; commit: %s"
                 .formatted(time(round.workersSeconds()), time(round.uploadsSeconds()), time(round.commitSeconds())));
+        round.holdUps()
+                .forEach((holder, how) -> lines.add("  worker " + holder + " " + HoldUp.ofWord(how).description));
+        if (round.outageSeconds() > 0) {
+            lines.add("  the commit includes an outage of " + time(round.outageSeconds()));
+        }
         round.troubles().forEach((node, trouble) -> lines.add("  node " + node + " was " + trouble));
         return lines;
     }

@@ -10,6 +10,8 @@ public final class NodeClock {
     /** By then the peers have long since taken over its groups. */
     private static final long STUCK_NANOS = 3_000_000_000L;
 
+    private static final long FREEZE_NANOS = 1_000_000_000L;
+
     /** Starts well above 0, which stands for "never" in timestamps. */
     private static final long START_MILLIS = 1_000_000;
 
@@ -19,6 +21,10 @@ public final class NodeClock {
     private long steadyNanos;
     private volatile long now = START_MILLIS;
     private volatile long clusterTime;
+    private volatile Freeze lastFreeze = new Freeze(0, 0, 0);
+
+    /** A spell of cluster time in which the node's thread did not run, and what {@link #now} was then. */
+    public record Freeze(long from, long until, long now) {}
 
     public NodeClock(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -27,6 +33,9 @@ public final class NodeClock {
 
     public void advance() {
         long nanos = nanoClock.getAsLong();
+        if (nanos - lastNanos - longestStepNanos >= FREEZE_NANOS) {
+            lastFreeze = new Freeze(clusterTime, clusterTime + (nanos - lastNanos) / 1_000_000, now);
+        }
 
         steadyNanos += Math.clamp(nanos - lastNanos, 0, longestStepNanos);
 
@@ -51,6 +60,10 @@ public final class NodeClock {
     /** Milliseconds for which this node has been running and not paused. */
     public long now() {
         return now;
+    }
+
+    public Freeze lastFreeze() {
+        return lastFreeze;
     }
 
     /** For timing short stretches of work. */

@@ -48,7 +48,9 @@ public enum Topic {
     /** A spell of cluster time in which the sender's clients were uploading. */
     UPLOADS,
     /** How the receiver's timings compare with those of the sender's other neighbours. */
-    TESTIMONY;
+    TESTIMONY,
+    /** Since version 7: a spell of cluster time in which the sender was frozen, or the instant of its start. */
+    WAS_DOWN;
 
     private static final List<Topic> ALL = List.of(values());
 
@@ -62,7 +64,7 @@ public enum Topic {
     }
 
     public boolean isWork() {
-        return this != PULSE && this != PULSE_ECHO && this != UPLOADS && this != TESTIMONY;
+        return this != PULSE && this != PULSE_ECHO && this != UPLOADS && this != TESTIMONY && this != WAS_DOWN;
     }
 
     boolean passesJunctions() {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,8 @@ public final class Outliers {
 
     /** Time for invited clients to move, and for their new node to say so. */
     private static final int PERIODS_PER_INVITATION = 3;
+
+    private static final int FIRST_VERSION_WITH_ABSENCES = 7;
 
     /** More than a jumbo frame. */
     private static final int PADDING_BYTES = 10 << 10;
@@ -63,6 +66,7 @@ public final class Outliers {
     private final Peers peers;
     private final Junctions junctions;
     private final SystemCalls systemCalls;
+    private final Supplier<List<List<Integer>>> votersOfOwnGroups;
     private final ClientSpread spread;
     private final PulsedLinks links;
     private final DiskScore disk;
@@ -108,7 +112,8 @@ public final class Outliers {
         this.peers = peers;
         this.junctions = junctions;
         this.systemCalls = systemCalls;
-        troubles = new Troubles(clock);
+        troubles = new Troubles(self, clock);
+        this.votersOfOwnGroups = votersOfOwnGroups;
         spread = new ClientSpread(relays);
         neighbours = new Neighbours(map).of(self);
         links = new PulsedLinks(
@@ -150,6 +155,7 @@ public final class Outliers {
                 paddedTrips.returned(peer, echo.padded(), clock.nanos());
             }
             case UPLOADS -> uploads.read(in);
+            case WAS_DOWN -> troubles.readAbsence(peer, in);
             default -> heard.put(peer, Testimony.read(in));
         }
     }
@@ -157,7 +163,7 @@ public final class Outliers {
     /** A peer's death closes the control lane. The others also close when they stall. */
     public void onLinkClosed(int peer, Lane lane) {
         if (lane == Lane.CONTROL) {
-            troubles.note(peer, "down");
+            troubles.noteClosedLink(peer, peers.lastHeard(peer));
         } else {
             links.to(peer).onClosed(lane);
         }
@@ -262,8 +268,8 @@ public final class Outliers {
             }
             tellDirectory(score.verdict());
             LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
-            noteTroubles(now);
         }
+        noteTroubles();
         if (++periods % PERIODS_PER_INVITATION == 0 && takesClients) {
             heard.forEach(
                     (node, testimony) -> spread.evenOut(map.addressOf(node), testimony.clients(), neighbours.size()));
@@ -274,11 +280,19 @@ public final class Outliers {
         stalledNanos = 0;
     }
 
-    private void noteTroubles(long now) {
-        neighbours.stream()
-                .filter(node -> now - peers.lastHeard(node) >= SILENT_MILLIS)
-                .forEach(node -> troubles.note(node, "down"));
-        aside.forEach(node -> troubles.note(node, map.asideOf(node) == Aside.CORDONED ? "cordoned" : "slow"));
+    private void noteTroubles() {
+        neighbours.forEach(node -> troubles.noteIfSilent(node, peers.lastHeard(node)));
+        aside.forEach(
+                node -> troubles.noteUnlessJustBack(node, map.asideOf(node) == Aside.CORDONED ? "cordoned" : "slow"));
+        troubles.noteOwnAbsence(this::listeners, peers);
+    }
+
+    /** The partners, which report the rounds of this node's groups. Under version 6 they would not understand. */
+    private Stream<Integer> listeners() {
+        return votersOfOwnGroups.get().stream()
+                .flatMap(List::stream)
+                .filter(node -> node != self && map.clusterVersion() >= FIRST_VERSION_WITH_ABSENCES)
+                .distinct();
     }
 
     /** Returns the scores of the padded pulses. */
@@ -288,7 +302,7 @@ public final class Outliers {
         Map<Integer, Score> padded = RoundTrips.score(paddedTrips.take(nanos), medianTrips);
         RoundTrips.score(times, medianTrips).forEach((node, bare) -> {
             if (bare.ofYou().veryLate() >= 50) {
-                troubles.note(node, "slow");
+                troubles.noteUnlessJustBack(node, "slow");
             }
             new Testimony(
                             bare,

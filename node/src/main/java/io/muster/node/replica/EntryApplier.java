@@ -6,10 +6,13 @@ import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
 import io.muster.node.entry.LazyState;
 import io.muster.node.entry.Pieces;
+import io.muster.node.env.NodeClock;
 import io.muster.node.relay.LoneCaller;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Payload;
 import io.muster.replication.Entry;
+import io.muster.state.api.SlowRound;
+import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import java.util.List;
@@ -42,6 +45,9 @@ final class EntryApplier {
     private final FailedStarts starts;
     private final LoneCaller loneCaller;
     private long unnoticedBytes;
+
+    /** The last term in which this node was the primary. */
+    private long ownTerm;
 
     /** The entries that the start found may be what ended the last run, so each is noted in {@link FailedStarts}. */
     private long watchedIndex;
@@ -158,6 +164,7 @@ final class EntryApplier {
 
     private void applyNewTerm(Entry first) {
         group.eras.onNewTerm(first, index);
+        ownTerm = group.isPrimary() && first.term() == group.replica.term() ? first.term() : ownTerm;
         ByteReader body = first.body();
         // Up to version 5, these entries were shorter and left the state alone.
         if (group.id == Slots.DIRECTORY && body.remaining() > Integer.BYTES) {
@@ -167,8 +174,8 @@ final class EntryApplier {
 
     private void applyCalls(Entry entry) {
         Commands.Calls calls = Commands.Calls.read(entry);
-        if (group.isPrimary()) {
-            view.commitWaits().note(calls.clusterTime(), view.clock().clusterTime());
+        if (group.isPrimary() && calls.clusterTime() != GroupClocks.AFTER_OUTAGE) {
+            noteCommit(entry.term(), calls.clusterTime());
         }
         Payload run = calls.run();
         clockEntries += run.isEmpty() ? 1 : 0;
@@ -184,6 +191,26 @@ final class EntryApplier {
             lazy.defer(entry);
         } else {
             lazy.applyNow(entry, replies());
+        }
+    }
+
+    /**
+     * An earlier primary may have answered an entry of its own at once, and this node be the last to hear of the commit. That is
+     * ruled out if this node logged the entry, and is unlikely if it was frozen then, since it is now needed for a majority.
+     */
+    private void noteCommit(long term, long loggedAt) {
+        NodeClock.Freeze freeze = view.clock().lastFreeze();
+        long now = Math.max(view.clock().clusterTime(), freeze.until());
+        boolean isCurrent = term == group.replica.term();
+        if (term != ownTerm && (loggedAt < freeze.from() || loggedAt > freeze.until())) {
+            return;
+        }
+        boolean isStepOfClock = isCurrent && now - Math.max(loggedAt, freeze.until()) > GroupClocks.LONGEST_GAP_MILLIS;
+        if (!isStepOfClock) {
+            view.commitWaits().note(loggedAt, now);
+            if (now - loggedAt >= SlowRound.LATE_COMMIT_MILLIS && !group.isBusy()) {
+                group.state().view().noteLateAnswer(now);
+            }
         }
     }
 

@@ -57,6 +57,8 @@ public final class GroupReplica implements ReplicaView {
     /** What the node had too little of when it was last offered a snapshot, until the replica moves on. */
     Absence.@Nullable Cause lackedRoom;
 
+    private long ledSince = -1;
+
     /** For {@link LeftOutGroups}. */
     long countedAtStartBytes;
 
@@ -274,6 +276,11 @@ public final class GroupReplica implements ReplicaView {
         return hasLeftOutChild || !dependants.isEmpty();
     }
 
+    /** The cluster time at which this last became the primary, or -1. */
+    public long ledSince() {
+        return ledSince;
+    }
+
     /** The term in which this is the primary, or 0. */
     public long ledTerm() {
         noticeLeadership();
@@ -485,6 +492,7 @@ public final class GroupReplica implements ReplicaView {
         Leader leader = replica.leader();
         if (leader != (primary == null ? null : primary.leader)) {
             primary = leader == null ? null : new Primary(view, store, outbox, budget, this, leader);
+            ledSince = leader == null ? ledSince : view.clock().clusterTime();
         }
         notices.tellAllOfNewPrimary();
     }

@@ -6,10 +6,12 @@ import io.muster.node.flow.BulkWindow;
 import io.muster.node.flow.PacedLine;
 import io.muster.protocol.Payload;
 import io.muster.replication.Leader;
+import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,10 @@ final class Proposer implements BulkWindow.Source {
     private final List<Runnable> awaitingGathered = new ArrayList<>(0);
 
     private long lastProposalAt;
+
+    /** Unlike that, it counts the time in which this node was frozen or its commits stalled. Empty before the first entry. */
+    private OptionalLong lastProposalNanos = OptionalLong.empty();
+
     private long lastProposedIndex;
     private int lastMark;
     private long knownCommit;
@@ -236,9 +242,31 @@ final class Proposer implements BulkWindow.Source {
 
     private long takeElapsedMillis() {
         skipStall();
-        lastProposedIndex = group.raft().log().lastIndex() + 1;
         long before = lastProposalAt;
         skipTime();
+        if (followsLongOutage(lastProposalAt - before)) {
+            logOutage();
+        }
+        lastProposalNanos = OptionalLong.of(view.clock().nanos());
+        lastProposedIndex = group.raft().log().lastIndex() + 1;
         return lastProposalAt - before;
+    }
+
+    private boolean followsLongOutage(long elapsedMillis) {
+        long passed = lastProposalNanos.isPresent()
+                ? (view.clock().nanos() - lastProposalNanos.getAsLong()) / 1_000_000
+                : view.clock().clusterTime()
+                        - (group.lazyState().isAway()
+                                ? 0
+                                : group.lazyState().get().clusterTime());
+        return passed - elapsedMillis > GroupClocks.LONGEST_GAP_MILLIS / 2;
+    }
+
+    /** Or monitoring would take the gap for a step of a wall clock. The entry moves no clock. */
+    private void logOutage() {
+        Room offered = room.get();
+        if (offered.rules().recordsOutages()) {
+            leader.propose(Commands.calls(0, GroupClocks.AFTER_OUTAGE, offered, Payload.of(new byte[0], 0, 0)));
+        }
     }
 }

@@ -53,4 +53,9 @@ public interface SinceVersion7 {
     default boolean forecastsStoredArrays() {
         return isSinceVersion7();
     }
+
+    /** Before, a run's history kept neither outages nor hold-ups, and the log did not tell a long outage from a clock's step. */
+    default boolean recordsOutages() {
+        return isSinceVersion7();
+    }
 }

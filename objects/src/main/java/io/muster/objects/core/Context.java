@@ -41,9 +41,12 @@ public interface Context {
         return freeBytes();
     }
 
+    /** For monitoring: the first party or worker has come, and the round goes on. */
+    default void roundBegan() {}
+
     /** For monitoring: one of the object's rounds has ended. It is timed from the end of the one before. */
     default void roundEnded(long round, Latecomers latecomers) {}
 
-    /** The same for an object that has one round, and knows how long that took. */
+    /** The same for an object that has one round, and knows how long that took by the group's clock. */
     default void onlyRoundEnded(long millis, Latecomers latecomers) {}
 }

@@ -1,7 +1,9 @@
 package io.muster.objects.core;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Who came last to one round. It is for monitoring, so it is in no snapshot, and nothing may be decided by it. */
@@ -11,14 +13,15 @@ public final class Latecomers {
     private final @Nullable Object[] names = new Object[KEPT];
     private final long[] times = new long[KEPT];
     private int noted;
-    private long firstCameAt = -1;
     private long halfHadComeAt;
+
+    /** The latest holders whose tasks needed another attempt, the latest first. */
+    private @Nullable List<HeldUp> heldUp;
+
+    private record HeldUp(String holder, HoldUp how, long until) {}
 
     /** A party, a holder or somebody unnamed has come, as number {@code place} from 1 of those that are expected. */
     public void note(@Nullable Object name, long place, long expected, long now) {
-        if (noted == 0 && place == 1 && expected > 1) {
-            firstCameAt = now;
-        }
         if (noted == 0 || 2 * place <= expected + 1) {
             halfHadComeAt = now;
         }
@@ -28,23 +31,46 @@ public final class Latecomers {
         }
     }
 
+    /** The same for a task that needed another attempt, with the holder that was the cause. */
+    public void noteHeldUp(String holder, HoldUp how, long place, long expected, long now) {
+        note(holder, place, expected, now);
+        heldUp = heldUp == null ? new ArrayList<>() : heldUp;
+        heldUp.removeIf(held -> held.holder.equals(holder));
+        heldUp.add(0, new HeldUp(holder, how, now));
+        if (heldUp.size() > KEPT) {
+            heldUp.remove(KEPT);
+        }
+    }
+
+    /** Those holders whose tasks were at least half as late as the last, the latest first. */
+    public Map<String, String> holdUps() {
+        if (heldUp == null) {
+            return Map.of();
+        }
+        Map<String, String> found = new LinkedHashMap<>();
+        for (HeldUp held : heldUp) {
+            if (!held.holder.isEmpty() && 2 * (held.until - halfHadComeAt) >= lateMillis()) {
+                found.put(held.holder, held.how.word());
+            }
+        }
+        return found;
+    }
+
     /** By how much the last came after half had. */
     public long lateMillis() {
         return noted == 0 ? 0 : times[(noted - 1) % KEPT] - halfHadComeAt;
-    }
-
-    /** Or -1, if the first was not noted. */
-    public long millisSinceFirst(long now) {
-        return firstCameAt < 0 ? -1 : now - firstCameAt;
     }
 
     public long millisSinceLast(long now) {
         return noted == 0 ? 0 : now - times[(noted - 1) % KEPT];
     }
 
-    /** The last first, and then those that were at least half as late. The last goes by its caller's name if it has no other. */
+    /**
+     * Any that held a task up, then the last, and then those that were at least half as late. The last goes by its caller's name if
+     * it has no other.
+     */
     public List<Object> last(String lastCaller) {
-        List<Object> last = new ArrayList<>();
+        List<Object> last = new ArrayList<>(holdUps().keySet());
         for (int i = noted - 1; i >= Math.max(0, noted - KEPT); i--) {
             Object name = names[i % KEPT] == null && i == noted - 1 ? lastCaller : names[i % KEPT];
             long late = times[i % KEPT] - halfHadComeAt;

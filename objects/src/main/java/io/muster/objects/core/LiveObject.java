@@ -70,6 +70,11 @@ public interface LiveObject {
         return 0;
     }
 
+    /** For monitoring: whether some parties have come to a round that has not ended. */
+    default boolean hasArrivals() {
+        return false;
+    }
+
     /** About the size of the values that it stores, in constant time. It is the same on every replica. */
     default long dataBytes() {
         return 0;

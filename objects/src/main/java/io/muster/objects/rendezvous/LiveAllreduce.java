@@ -314,6 +314,9 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         round.latecomers.note(
                 (long) given.party(given.members() - 1), round.count(), round.terms.parties(), call.now());
         if (round.count() < round.terms.parties()) {
+            if (before == null && open.size() == 1) {
+                call.roundBegan();
+            }
             return null;
         }
         byte[] result = round.result();
@@ -341,8 +344,16 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         openBytes -= round == null ? 0 : round.bytes();
         finished.add(ended);
         context.roundEnded(ended.number, round == null ? new Latecomers() : round.latecomers);
+        if (hasArrivals()) {
+            context.roundBegan();
+        }
         release(ended.number, result, context);
         forgetOldest(context);
+    }
+
+    @Override
+    public boolean hasArrivals() {
+        return !open.isEmpty();
     }
 
     private void forgetOldest(Context context) {

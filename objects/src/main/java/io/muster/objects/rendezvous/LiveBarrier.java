@@ -79,6 +79,11 @@ public final class LiveBarrier extends Rendezvous {
         }
     }
 
+    @Override
+    public boolean hasArrivals() {
+        return arrivals() > 0;
+    }
+
     private int arrivals() {
         return named.arrivals() + anonymous.size() + goneOn;
     }
@@ -93,6 +98,7 @@ public final class LiveBarrier extends Rendezvous {
         if (party instanceof Long number && number >= count) {
             throw arguments.bad("PARTY must be below PARTIES, which is " + count + ", not " + number);
         }
+        boolean isFirst = arrivals() == 0;
         if (party != null && !admit(party, partysRound, count, call)) {
             call.complete(partysRound);
             return;
@@ -101,6 +107,9 @@ public final class LiveBarrier extends Rendezvous {
         int place = arrivals() + (party == null ? 1 : 0);
         latecomers = latecomers == null ? new Latecomers() : latecomers;
         latecomers.note(party, place, parties, call.now());
+        if (isFirst && place < parties) {
+            call.roundBegan();
+        }
         if (place >= parties) {
             call.roundEnded(round, latecomers);
             call.complete(open(call));

@@ -1,5 +1,6 @@
 package io.muster.objects.tasks;
 
+import io.muster.objects.core.HoldUp;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -38,6 +39,18 @@ final class Lease {
     void add(OpenTask task) {
         tasks.add(task);
         task.leases.add(this);
+        if (task.firstLease == null) {
+            task.firstLease = this;
+        }
+    }
+
+    /** What its renewals say of a worker whose task was given to another too. They come three times in a lease. */
+    HoldUp holdUp(long now) {
+        long renewedAt = expiry - millis;
+        if (lapsed || now - renewedAt > millis / 2) {
+            return HoldUp.DEAD;
+        }
+        return renewedAt - grantedAt >= millis / 4 ? HoldUp.SLOW : HoldUp.LATE;
     }
 
     /** A worker that has announced no task, or only an earlier one, may never have learned of this. */

@@ -1,12 +1,15 @@
 package io.muster.objects.tasks;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.HoldUp;
+import io.muster.objects.core.Latecomers;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A task that has been handed out and that no attempt has won. */
 final class OpenTask {
@@ -22,6 +25,10 @@ final class OpenTask {
 
     /** Oldest first, lapsed ones included. */
     final List<Lease> leases = new ArrayList<>(1);
+
+    /** For monitoring, so it is in no snapshot. It may have ended, or have lost this task by a lapse. */
+    @Nullable
+    Lease firstLease;
 
     int attempts;
     long grantedAt;
@@ -68,6 +75,20 @@ final class OpenTask {
         failedAt = now;
         failedBy = holder;
         error = message;
+    }
+
+    /** The first holder is the one that the set waited for, even if another's attempt has won. */
+    void noteFinishIn(Latecomers latecomers, long place, long count, long now) {
+        Lease first = firstLease;
+        firstLease = null;
+        boolean wasGivenBack = first != null && errors == 0 && !first.lapsed && !leases.contains(first);
+        if (first == null || wasGivenBack || attempts <= 1) {
+            latecomers.note(leases.isEmpty() ? null : leases.get(0).holder, place, count, now);
+        } else if (errors > 0) {
+            latecomers.noteHeldUp(failedBy, HoldUp.FAILED, place, count, now);
+        } else {
+            latecomers.noteHeldUp(first.holder, first.holdUp(now), place, count, now);
+        }
     }
 
     /** The earliest time of its next attempt. */

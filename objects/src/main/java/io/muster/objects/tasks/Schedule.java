@@ -45,7 +45,6 @@ final class Schedule {
     private static final long LEAST_REVIEW_INTERVAL_MILLIS = 10;
 
     final Latecomers latecomers = new Latecomers();
-    private final int taskCount;
     private final Unclaimed unclaimed;
     private final TaskLeases taskLeases = new TaskLeases();
     private final Tracebacks tracebacks = new Tracebacks();
@@ -70,7 +69,6 @@ final class Schedule {
     }
 
     Schedule(int count) {
-        taskCount = count;
         unclaimed = new Unclaimed(count);
     }
 
@@ -295,10 +293,8 @@ final class Schedule {
     }
 
     private void noteFinished(OpenTask task, long now) {
-        // The first holder is the one that the set waited for, even if another's attempt has won.
-        String holder = task.leases.isEmpty() ? null : task.leases.get(0).holder;
-        latecomers.note(
-                holder, taskCount - unclaimed.size() - taskLeases.tasks().size() + reserved + 1L, taskCount, now);
+        long finished = (long) unclaimed.taken() - taskLeases.tasks().size() + reserved;
+        task.noteFinishIn(latecomers, finished + 1, unclaimed.taken() + (long) unclaimed.size(), now);
         if (task.attempts == 1) {
             pace.onProgress(now);
         }

@@ -105,7 +105,11 @@ public final class TaskSet implements LiveObject {
             return;
         }
         boolean wasRunning = set.schedule != null;
+        boolean wasJoined = set.joined;
         change(arguments, call);
+        if (set.joined && !wasJoined) {
+            call.roundBegan();
+        }
         if (set.done == set.count && set.schedule != null) {
             call.onlyRoundEnded(call.now() - set.joinedAt, set.schedule.latecomers);
             set.end(CommonResults.NULL, call);

@@ -33,6 +33,10 @@ final class Unclaimed {
         return count - next - takenAboveNext.size();
     }
 
+    int taken() {
+        return next + takenAboveNext.size();
+    }
+
     boolean contains(long task) {
         return task >= next && task < count && !takenAboveNext.contains((int) task);
     }

@@ -4,6 +4,7 @@ import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
@@ -310,7 +311,11 @@ final class NamespaceDirectory implements LiveObject {
     private void noteRounds(Arguments in, Invocation call) {
         Map<Long, String> names =
                 byName.values().stream().collect(Collectors.toMap(Namespace::generation, Namespace::name));
-        SlowRound.decode(in.bytes("ROUNDS")).forEach(round -> histories.add(round, names.get(round.namespace())));
+        byte[] rounds = in.bytes("ROUNDS");
+        LogRules rules = call.rules();
+        for (SlowRound round : rules.recordsOutages() ? SlowRound.decode(rounds) : SlowRound.decodeAsVersion6(rounds)) {
+            histories.add(round, names.get(round.namespace()), rules);
+        }
         call.complete(Values.result(null));
     }
 

@@ -1,8 +1,10 @@
 package io.muster.placement.directory;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.state.api.SlowRound;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,21 @@ final class RunHistories {
     private record Run(String name, long droppedAt, byte[] rounds) {}
 
     /** A round can come after its namespace's drop, and can come twice. The name is null unless the namespace exists. */
-    void add(SlowRound round, @Nullable String name) {
+    void add(SlowRound round, @Nullable String name, LogRules rules) {
         Run run = byGeneration.getOrDefault(
                 round.namespace(), name == null ? null : new Run(name, NOT_DROPPED, NO_ROUNDS));
-        if (run != null && SlowRound.decode(run.rounds).stream().noneMatch(round::isSameRoundAs)) {
-            List<SlowRound> slowest = Stream.concat(SlowRound.decode(run.rounds).stream(), Stream.of(round))
+        if (run == null) {
+            return;
+        }
+        List<SlowRound> kept = new ArrayList<>(SlowRound.decode(run.rounds));
+        if (rules.recordsOutages()) {
+            kept.removeIf(round::addsLateCommitTo);
+            if (kept.stream().anyMatch(other -> other.addsLateCommitTo(round))) {
+                return;
+            }
+        }
+        if (kept.stream().noneMatch(round::isSameRoundAs)) {
+            List<SlowRound> slowest = Stream.concat(kept.stream(), Stream.of(round))
                     .sorted(SlowRound.SLOWEST_FIRST)
                     .limit(SlowRound.KEPT)
                     .toList();

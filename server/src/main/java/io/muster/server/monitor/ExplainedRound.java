@@ -16,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
  * @param lateSeconds by how much the very last came after half had
  * @param workersSeconds what the uploads and the commit leave
  * @param uploadsSeconds while large calls were arriving at the round's primary or its neighbours
- * @param commitSeconds the primary's longest wait for its replicas, and the time after the very last came
+ * @param commitSeconds the outage or the primary's longest wait for its replicas, and the time after the very last came
+ * @param outageSeconds the part of that in which the round's group could take no calls
+ * @param holdUps why some of the last holders' tasks needed another attempt, as a {@link io.muster.objects.core.HoldUp#word}
  * @param nodes those that were down or slow, which {@code troubles} tells apart
  */
 public record ExplainedRound(
@@ -30,6 +32,8 @@ public record ExplainedRound(
         double workersSeconds,
         double uploadsSeconds,
         double commitSeconds,
+        double outageSeconds,
+        Map<String, String> holdUps,
         List<String> nodes,
         Map<String, String> troubles) {
 
@@ -60,6 +64,8 @@ public record ExplainedRound(
                 (round.millis() - round.commitMillis() - round.uploadMillis()) / 1e3,
                 round.uploadMillis() / 1e3,
                 round.commitMillis() / 1e3,
+                round.causes().outageMillis() / 1e3,
+                round.causes().holdUps(),
                 List.copyOf(round.troubles().keySet()),
                 round.troubles());
     }

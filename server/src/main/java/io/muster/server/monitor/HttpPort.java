@@ -30,6 +30,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -80,14 +81,14 @@ public final class HttpPort {
             refusal.headers().set(HttpHeaderNames.ALLOW, "GET, HEAD");
             return refusal;
         }
-        String path = new QueryStringDecoder(request.uri()).rawPath();
-        return switch (path) {
+        QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+        return switch (uri.rawPath()) {
             case "/health" -> {
                 monitor.look();
                 yield text(OK, "ok");
             }
             case "/ready" -> readiness(monitor.look());
-            default -> answerGuarded(path, authenticate.apply(tokenOf(request)));
+            default -> answerGuarded(uri, authenticate.apply(tokenOf(request)));
         };
     }
 
@@ -96,7 +97,8 @@ public final class HttpPort {
         return obstacle == null ? text(OK, "ready") : text(SERVICE_UNAVAILABLE, obstacle);
     }
 
-    private FullHttpResponse answerGuarded(String path, @Nullable Role role) throws IOException {
+    private FullHttpResponse answerGuarded(QueryStringDecoder uri, @Nullable Role role) throws IOException {
+        String path = uri.rawPath();
         if (role == null) {
             FullHttpResponse challenge = text(UNAUTHORIZED, "the token is missing or wrong");
             challenge.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Muster\"");
@@ -115,9 +117,19 @@ public final class HttpPort {
             case "/" -> resource("status.html", "text/html");
             case "/status.css" -> resource("status.css", "text/css");
             case "/status.js", "/work.js", "/parts.js" -> resource(path.substring(1), "text/javascript");
-            case "/status.json" -> response(OK, "application/json", page.json());
+            case "/status.json" -> status(uri);
             default -> text(NOT_FOUND, "try /, /metrics, /health or /ready");
         };
+    }
+
+    private FullHttpResponse status(QueryStringDecoder uri) {
+        String search;
+        try {
+            search = uri.parameters().getOrDefault("search", List.of("")).getFirst();
+        } catch (IllegalArgumentException _) {
+            return text(BAD_REQUEST, "the query has a malformed percent escape");
+        }
+        return response(OK, "application/json", page.json(search));
     }
 
     /** A bearer token, or the password that a browser asks its user for. */

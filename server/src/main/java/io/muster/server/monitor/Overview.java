@@ -64,6 +64,7 @@ record Overview(
     record NodeRow(
             int id,
             String address,
+            String http,
             String zone,
             String state,
             int replicas,
@@ -152,6 +153,7 @@ record Overview(
         return new NodeRow(
                 member.id(),
                 member.address(),
+                member.http(),
                 member.zone(),
                 liveness.equals("up") && member.state() != Member.State.ACTIVE ? standing : liveness,
                 summary.replicas(),

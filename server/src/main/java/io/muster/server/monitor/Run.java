@@ -8,19 +8,24 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A namespace, as the status page shows it.
  *
  * @param name null for the default one
+ * @param underWay whether it has waits or unfinished tasks, or has just ended a round
  * @param bytes null if a group did not answer
  * @param rounds the latest first
  * @param lastSeconds how long the latest round took
  */
 record Run(
         @Nullable String name,
+        boolean underWay,
         @Nullable Long bytes,
         @Nullable Long quotaBytes,
         boolean overQuota,
@@ -29,12 +34,18 @@ record Run(
         @Nullable Double lastSeconds,
         List<ExplainedRound> slowest) {
     private static final int POINTS = 480;
+    private static final int BETWEEN_ROUNDS_SECONDS = 10;
 
     /** The rounds that one object ended in one second. All sets of tasks count as one, which has no name. */
     record Point(@Nullable String object, long secondsAgo, long count, double meanSeconds, double longestSeconds) {}
 
-    /** Those that are over their quotas come first, and then the most recently active. */
-    static List<Run> all(List<NamespaceLimits> namespaces, Ranges.Partial usage, Ranges.Partial rounds, long now) {
+    /** Those that are under way come first, then those over their quotas, and then the most recently active. */
+    static List<Run> all(
+            List<NamespaceLimits> namespaces,
+            Ranges.Partial usage,
+            Ranges.Partial rounds,
+            Set<@Nullable String> busy,
+            long now) {
         Map<Long, NamespaceUsage> used = NamespaceUsage.of(usage.answers());
         Map<Long, List<Point>> points = pointsOf(rounds.answers(), now);
         Map<Long, Double> lastSeconds = lastSecondsOf(rounds.answers());
@@ -42,13 +53,15 @@ record Run(
         for (NamespaceLimits limits : namespaces.reversed()) {
             long generation = limits.namespace().generation();
             NamespaceUsage own = used.getOrDefault(generation, NamespaceUsage.NONE);
+            List<Point> ended = points.getOrDefault(generation, List.of());
             runs.add(new Run(
                     limits.namespace().name(),
+                    busy.contains(limits.namespace().name()) || isBetweenRounds(ended),
                     usage.isWhole() ? own.bytes() : null,
                     limits.quota().isPresent() ? limits.quota().getAsLong() : null,
                     own.overQuota(),
                     limits.timeLeft().map(Duration::toSeconds).orElse(null),
-                    points.getOrDefault(generation, List.of()),
+                    ended,
                     lastSeconds.get(generation),
                     List.of()));
         }
@@ -57,6 +70,7 @@ record Run(
             List<Point> own = points.getOrDefault(CallHeader.DEFAULT_NAMESPACE, List.of());
             runs.add(new Run(
                     null,
+                    busy.contains(null) || isBetweenRounds(own),
                     usage.isWhole() ? common.bytes() : null,
                     null,
                     false,
@@ -65,8 +79,22 @@ record Run(
                     lastSeconds.get(CallHeader.DEFAULT_NAMESPACE),
                     List.of()));
         }
-        runs.sort(Comparator.comparing((Run run) -> !run.overQuota).thenComparingLong(Run::idleMinutes));
+        runs.sort(Comparator.comparing((Run run) -> !run.underWay)
+                .thenComparing(run -> !run.overQuota)
+                .thenComparingLong(Run::idleMinutes));
         return runs;
+    }
+
+    private static boolean isBetweenRounds(List<Point> rounds) {
+        return !rounds.isEmpty() && rounds.getFirst().secondsAgo < BETWEEN_ROUNDS_SECONDS;
+    }
+
+    /** The page warns of those that are over their quotas, whatever its reader searches for. */
+    boolean isShownFor(String search) {
+        return overQuota
+                || Objects.requireNonNullElse(name, "")
+                        .toLowerCase(Locale.ROOT)
+                        .contains(search.toLowerCase(Locale.ROOT));
     }
 
     /** Coarse, so that busy runs do not change places at every refresh. */
@@ -75,7 +103,7 @@ record Run(
     }
 
     Run with(List<ExplainedRound> explained) {
-        return new Run(name, bytes, quotaBytes, overQuota, secondsLeft, rounds, lastSeconds, explained);
+        return new Run(name, underWay, bytes, quotaBytes, overQuota, secondsLeft, rounds, lastSeconds, explained);
     }
 
     private static Map<Long, Double> lastSecondsOf(List<Ranges.Answer> groups) {

@@ -23,7 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the whole cluster for the page's data: only while somebody looks, and once a second however many do. */
+/** Asks the whole cluster for the page's data: only while somebody looks, and once a second however many look for the same. */
 final class StatusPage {
     private static final Duration FRESH_FOR = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofMillis(1500);
@@ -34,6 +34,7 @@ final class StatusPage {
     private final String address;
     private byte @Nullable [] latest;
     private long latestAt;
+    private String latestSearch = "";
 
     StatusPage(Monitor monitor, String address, Supplier<Muster.Builder> operators) {
         this.monitor = monitor;
@@ -41,15 +42,16 @@ final class StatusPage {
         this.operators = operators;
     }
 
-    synchronized byte[] json() {
-        if (latest == null || System.nanoTime() - latestAt > FRESH_FOR.toNanos()) {
-            latest = JsonText.line(gather()).getBytes(UTF_8);
+    synchronized byte[] json(String search) {
+        if (latest == null || !search.equals(latestSearch) || System.nanoTime() - latestAt > FRESH_FOR.toNanos()) {
+            latest = JsonText.line(gather(search)).getBytes(UTF_8);
+            latestSearch = search;
             latestAt = System.nanoTime();
         }
         return latest;
     }
 
-    private Overview gather() {
+    private Overview gather(String search) {
         Monitor.Look look = monitor.look();
         ClusterMap map = look.map();
         int self = look.status().node();
@@ -64,7 +66,7 @@ final class StatusPage {
                     threads.execute(() -> ask(member, map.clusterId(), reports, blank));
                 }
             }
-            work = Work.ask(muster, map, names);
+            work = Work.ask(muster, map, names, search);
         }
         Map<Integer, List<long[]>> periods = new HashMap<>();
         reports.forEach((node, report) -> periods.put(node, report.activity().periods()));

@@ -3,12 +3,16 @@ package io.muster.server.monitor;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
+import io.muster.state.core.Standstills;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Waiting(List<Barrier> barriers, List<Tasks> tasks, List<Other> others, long unlisted) {
     /**
-     * A barrier or an allreduce at which somebody waits.
+     * A barrier or an allreduce at which somebody waits, or has arrived.
      *
      * @param missing the named parties that have yet to arrive, as far as the barrier knows them
      */
@@ -60,13 +64,13 @@ public record Waiting(List<Barrier> barriers, List<Tasks> tasks, List<Other> oth
             long attempts,
             long millis,
             @Nullable String error) {
-        static Task of(Fields task, long quietMillis) {
+        static Task of(Fields task, LongUnaryOperator trueAge) {
             return new Task(
                     task.number("task"),
                     task.text("state"),
                     task.list("holders"),
                     task.number("attempts"),
-                    task.number("millis") + quietMillis,
+                    trueAge.applyAsLong(task.number("millis")),
                     (String) task.fields().get("error"));
         }
     }
@@ -94,6 +98,15 @@ public record Waiting(List<Barrier> barriers, List<Tasks> tasks, List<Other> oth
                 .thenComparing(set -> set.failing == 0)
                 .thenComparing(set -> set.lapsed == 0));
         return all;
+    }
+
+    /** The namespaces in which somebody waits, or tasks are being done. The default one is null. */
+    Set<@Nullable String> busyNamespaces() {
+        Set<@Nullable String> busy = new HashSet<>();
+        barriers.forEach(barrier -> busy.add(barrier.namespace));
+        tasks.stream().filter(set -> set.aborted == null).forEach(set -> busy.add(set.namespace));
+        others.forEach(other -> busy.add(other.namespace));
+        return busy;
     }
 
     public boolean isEmpty() {
@@ -125,6 +138,11 @@ public record Waiting(List<Barrier> barriers, List<Tasks> tasks, List<Other> oth
         } else if (status.number("done") < status.number("count")) {
             // A quiet group's clock stands at its last entry.
             long quietMillis = Math.max(0, now - object.number("time"));
+            long[] standstills = object.fields().get("standstills") instanceof long[] pairs ? pairs : new long[0];
+            long setMillis = object.fields().get("began") instanceof Long began && began >= 0
+                    ? Math.max(0, now - began)
+                    : Standstills.addTo(status.number("millis"), standstills) + quietMillis;
+            LongUnaryOperator trueAge = age -> Math.min(setMillis, Standstills.addTo(age, standstills) + quietMillis);
             tasks.add(new Tasks(
                     namespace,
                     name,
@@ -133,10 +151,10 @@ public record Waiting(List<Barrier> barriers, List<Tasks> tasks, List<Other> oth
                     status.number("unclaimed"),
                     status.number("lapsed"),
                     status.number("failing"),
-                    status.number("millis") + quietMillis,
+                    setMillis,
                     (String) status.fields().get("aborted"),
                     status.maps("outstanding").stream()
-                            .map(task -> Task.of(task, quietMillis))
+                            .map(task -> Task.of(task, trueAge))
                             .toList()));
         }
     }

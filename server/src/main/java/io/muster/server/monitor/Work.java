@@ -43,8 +43,8 @@ record Work(
         return new Cut<>(asked.stream().map(CompletableFuture::join).toList(), runs.more);
     }
 
-    /** Asks all groups at once, and fills in the namespaces' names by generation. */
-    static Work ask(Muster muster, ClusterMap map, Names names) {
+    /** Asks all groups at once, and fills in the namespaces' names by generation. Runs are those whose names hold the search. */
+    static Work ask(Muster muster, ClusterMap map, Names names, String search) {
         Ranges ranges = new Ranges(muster);
         List<GroupPlacement> groups = map.groups().stream()
                 .filter(group -> group.id() != Slots.DIRECTORY)
@@ -62,8 +62,13 @@ record Work(
         CompletableFuture.allOf(waits, usage, rounds).join();
         long now = muster.clusterTimeMillis().orElse(0);
         Waiting waiting = Waiting.of(waits.join().answers(), names::of, now);
+        List<Run> runs = limits == null
+                ? null
+                : Run.all(limits, usage.join(), rounds.join(), waiting.busyNamespaces(), now).stream()
+                        .filter(run -> run.isShownFor(search))
+                        .toList();
         return new Work(
-                limits == null ? null : explained(Cut.of(Run.all(limits, usage.join(), rounds.join(), now)), muster),
+                runs == null ? null : explained(Cut.of(runs), muster),
                 Cut.of(waiting.barriers()),
                 Cut.of(waiting.tasks()),
                 Cut.of(waiting.others()),

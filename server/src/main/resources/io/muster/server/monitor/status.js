@@ -4,11 +4,16 @@ import { showWork } from "./work.js";
 
 const REFRESH_MILLIS = 2000;
 const HISTORY_MILLIS = 300_000;
+const WATCH_MILLIS = 500;
+const SILENCE_MILLIS = 2000;
+const TYPING_MILLIS = 300;
+const MOST_LINKS = 8;
 
 let latest;
 let latestAt;
 let shown = [];
 let chosenGroup;
+let typing;
 
 const sum = (rows, field) => (rows.some((row) => row[field] == null) ? null : rows.reduce((total, row) => total + row[field], 0));
 const answers = (node) => node.bytes != null;
@@ -98,24 +103,55 @@ function showAll(view) {
   showGroups(view.groups);
 }
 
-async function refresh() {
+// A relative address would carry along a password from the page's own, which fetch refuses.
+async function ask(path, millis) {
+  const response = await fetch(new URL(path, location.origin + location.pathname), { signal: AbortSignal.timeout(millis) });
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+function showSilence(failure) {
+  const why = failure.name === "TimeoutError" ? "" : ` (${failure.message.trim()})`;
+  const age = latest ? `, so what is shown is ${time(Math.round((Date.now() - latestAt) / 1000))} old` : "";
+  const links = (latest?.nodes ?? []).filter((node) => node.id !== latest.node && node.http)
+    .toSorted((one, other) => answers(other) - answers(one)).slice(0, MOST_LINKS)
+    .flatMap((node, i) => [i > 0 && ", ", html("a", { href: `${location.protocol}//${node.http}/` }, `node ${node.id}`)]);
+  show("verdict", badge("down", "no answer"), ` This node does not answer${why}${age}. Try the page of `, links.length ? links : "another node", ".");
+  document.body.classList.add("stale");
+}
+
+async function load() {
+  const search = part("search").value;
   try {
-    // A relative address would carry along a password from the page's own, which fetch refuses.
-    const response = await fetch(new URL("status.json", location.origin + location.pathname), { signal: AbortSignal.timeout(10_000) });
-    if (!response.ok) throw new Error(await response.text());
-    latest = await response.json();
+    const view = await (await ask(`status.json?${new URLSearchParams({ search })}`, 10_000)).json();
+    if (search !== part("search").value) return;
+    latest = view;
     latestAt = Date.now();
     remember(latest);
     showAll(latest);
     document.body.classList.remove("stale");
   } catch (failure) {
-    const age = latest ? `${time(Math.round((Date.now() - latestAt) / 1000))} ` : "";
-    show("verdict", badge("down", "no answer"), ` This node does not answer (${failure.message.trim()}), so what is shown is ${age}old. Try another node's page.`);
-    document.body.classList.add("stale");
+    showSilence(failure);
   }
+}
+
+async function refresh() {
+  await load();
   setTimeout(refresh, REFRESH_MILLIS);
 }
 
+/** The data may take seconds when other nodes are down, so this node's own silence is found by a quicker question. */
+async function watch() {
+  await ask("health", SILENCE_MILLIS).catch(showSilence);
+  setTimeout(watch, WATCH_MILLIS);
+}
+
+// The rows at hand are filtered at once. The node then finds those that were cut from the list.
+part("search").addEventListener("input", () => {
+  if (latest) showWork(latest.work);
+  clearTimeout(typing);
+  typing = setTimeout(load, TYPING_MILLIS);
+});
 for (const event of ["pointerover", "focusin", "click"]) {
   part("groups").addEventListener(event, ({ target }) => {
     if (!target.dataset.key) return;
@@ -125,3 +161,4 @@ for (const event of ["pointerover", "focusin", "click"]) {
 }
 addEventListener("resize", () => latest && !document.body.classList.contains("stale") && showAll(latest));
 refresh();
+watch();

@@ -4,6 +4,7 @@ import { badge, chart, folded, html, name, note, objectName, part, progress, qui
 const SHOWN = 8;
 const LINES = 5;
 const RUN_WIDTH = 340;
+const HOLD_UPS = { dead: "died or went silent", slow: "was slow, but alive", late: "was late", failed: "failed at its task" };
 
 const keyOf = (row) => [row.namespace, row.name];
 const age = (millis) => time(millis == null ? null : Math.floor(millis / 1000) || millis / 1000);
@@ -11,9 +12,11 @@ const cut = (more, what, command) => more > 0 && note(`${more} more ${what} not 
 
 function slowRound(round) {
   return html("li", {}, html("b", {}, time(round.seconds)), " ", name(round.object), round.type !== "tasks" && `, round ${round.round}`,
-    quiet(` at ${new Date(round.ended).toLocaleTimeString()}`),
+    quiet(` at ${new Date(round.ended).toLocaleString()}`),
     round.last.length > 0 && quiet("; last: ", name(round.last.join(", ")), ` by ${time(round.late_seconds)}`),
     quiet(`; workers: ${time(round.workers_seconds)}; uploads: ${time(round.uploads_seconds)}; commit: ${time(round.commit_seconds)}`),
+    round.outage_seconds > 0 && `; an outage took ${time(round.outage_seconds)}`,
+    Object.entries(round.hold_ups).flatMap(([holder, how]) => ["; ", name(holder), ` ${HOLD_UPS[how]}`]),
     Object.entries(round.troubles).map(([node, trouble]) => `; ${node} was ${trouble}`));
 }
 
@@ -22,12 +25,13 @@ function run(row, width) {
   const lines = [...Map.groupBy(row.rounds, (point) => point.object)].slice(0, LINES).sort(([one], [other]) => `${one}`.localeCompare(other));
   const facts = {
     Memory: row.quota_bytes == null ? `${size(row.bytes)}, no quota` : `${size(row.bytes)} of ${size(row.quota_bytes)}`,
-    "Time left": row.seconds_left == null ? "no limit" : time(row.seconds_left),
+    "Expires in": row.seconds_left == null ? "never" : time(row.seconds_left),
     "Last round": latest ? `${time(row.last_seconds)}, ended ${latest.seconds_ago > 1 ? `${time(latest.seconds_ago)} ago` : "just now"}` : "none yet",
   };
   const series = Object.fromEntries(lines.map(([, points], i) => [`line-${i}`, points.map((point) => [point.seconds_ago, point.longest_seconds])]));
   return html("article", { "data-key": JSON.stringify(row.name) },
-    html("h3", {}, row.name == null ? quiet("the default namespace") : name(row.name), " ", row.over_quota && badge("stuck", "over its quota")),
+    html("h3", {}, row.name == null ? quiet("the default namespace") : name(row.name), " ",
+      row.under_way && badge("running", "under way"), row.over_quota && badge("stuck", "over its quota")),
     html("dl", {}, Object.entries(facts).flatMap(([label, value]) => [html("dt", {}, label), html("dd", {}, value)])),
     latest && chart({ label: "round times", width, height: 104, series, format: time }),
     html("small", {}, lines.flatMap(([object], i) => [html("span", { class: `key line-${i}` }), object == null ? "sets of tasks" : name(object)])),
@@ -35,13 +39,15 @@ function run(row, width) {
       html("summary", {}, "Slowest rounds"), html("ul", {}, row.slowest.map(slowRound))));
 }
 
-function showRuns(runs) {
+function showRuns(listed) {
+  const search = part("search").value.toLowerCase();
+  const runs = listed && { ...listed, rows: listed.rows.filter((row) => (row.name ?? "").toLowerCase().includes(search)) };
   const room = part("runs").clientWidth;
   const columns = Math.max(1, Math.min(Math.floor(room / RUN_WIDTH), runs?.rows.length ?? 1));
   const width = Math.floor((room + 24) / columns) - 24;
   part("runs").style.setProperty("--columns", columns);
   if (!runs) show("runs", note("Unknown: the directory, which lists them, does not answer."));
-  else if (!runs.rows.length) show("runs", note("There are none."));
+  else if (!runs.rows.length) show("runs", note(search ? "None has such a name." : "There are none."));
   else show("runs", runs.rows.map((row) => run(row, width)), cut(runs.more, "namespaces are", "namespace list"));
 }
 
@@ -82,7 +88,7 @@ function showWaits(work, unknown) {
     table(work.barriers.rows, keyOf, [
       ["Barrier or allreduce", "name first", objectName],
       ["Round", "number", (row) => row.round],
-      ["Waited", "number", (row) => age(row.millis)],
+      ["Waited", "number", (row) => [age(row.millis), row.waiters === 0 && html("div", { class: "quiet" }, "nobody waits")]],
       ["Arrived", "", (row) => (row.arrived ? progress(row.arrived, row.parties, `${row.arrived} of ${row.parties}`) : `none, ${row.waiters} waiting`)],
       ["Missing", "name", missing],
     ]),

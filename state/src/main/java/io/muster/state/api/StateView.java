@@ -85,6 +85,9 @@ public interface StateView {
     /** The slowest few of each namespace, since this was last called. */
     List<SlowRound> takeSlowRounds();
 
+    /** The next entry has waited long for its commit, so the rounds that it ends last until this cluster time. */
+    void noteLateAnswer(long clusterTime);
+
     /**
      * The bytes that count toward a {@link Room}'s ceiling.
      *

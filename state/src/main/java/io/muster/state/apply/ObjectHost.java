@@ -568,13 +568,18 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     }
 
     @Override
+    public void roundBegan() {
+        space().roundTimes().starts.noteFirstArrival(key, object().name, clocks);
+    }
+
+    @Override
     public void roundEnded(long round, Latecomers latecomers) {
-        rounds.noteRound(round, space().roundTimes().endCycle(key, object().waits, clocks), latecomers);
+        rounds.noteRound(space().roundTimes().starts, key, object().waits, round, latecomers);
     }
 
     @Override
     public void onlyRoundEnded(long millis, Latecomers latecomers) {
-        rounds.noteOnlyRound(millis, latecomers);
+        rounds.noteOnlyRound(space().roundTimes().starts, key, millis, latecomers);
     }
 
     private void enter(NamespaceState in, long targetKey, StoredObject target, Replies to) {

@@ -5,8 +5,12 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.api.SlowRound;
 import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Standstills;
 import io.muster.state.namespace.EndedRounds;
 import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.RoundStarts;
+import io.muster.state.namespace.RoundStarts.Moment;
+import io.muster.state.namespace.Waits;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +22,7 @@ final class RoundEnds {
     private final GroupClocks clocks;
     private @Nullable EndedRound noted;
 
-    private record EndedRound(long number, long millis, Latecomers latecomers, boolean recurs) {}
+    private record EndedRound(long number, long millis, long stoodMillis, Latecomers latecomers, boolean recurs) {}
 
     RoundEnds(GroupClocks clocks) {
         this.clocks = clocks;
@@ -28,14 +32,38 @@ final class RoundEnds {
         noted = null;
     }
 
-    /** The cycle is negative if the group does not know when the round began. */
-    void noteRound(long number, long cycleMillis, Latecomers latecomers) {
-        long millis = cycleMillis < 0 ? latecomers.millisSinceFirst(clocks.now) : cycleMillis;
-        noted = millis < 0 ? null : new EndedRound(number, millis, latecomers, true);
+    /** A round whose start the group does not know is not timed. */
+    void noteRound(RoundStarts starts, long key, @Nullable Waits waits, long number, Latecomers latecomers) {
+        Moment end = end();
+        Moment start = starts.noteRelease(key, end);
+        if (waits != null) {
+            if (start == null && waits.since != Waits.UNKNOWN) {
+                start = new Moment(waits.since, clocks.now - (clocks.steadyTime() - waits.since));
+            }
+            waits.since = end.time();
+        }
+        if (start != null) {
+            note(start, number, latecomers, true);
+        }
     }
 
-    void noteOnlyRound(long millis, Latecomers latecomers) {
-        noted = new EndedRound(0, millis, latecomers, false);
+    void noteOnlyRound(RoundStarts starts, long key, long groupMillis, Latecomers latecomers) {
+        Moment start = starts.noteOnlyRelease(key);
+        if (start == null) {
+            long millis = Standstills.addTo(groupMillis, clocks.standstills.before(clocks.now));
+            start = new Moment(clocks.steadyTime() - millis, clocks.now - groupMillis);
+        }
+        note(start, 0, latecomers, false);
+    }
+
+    private Moment end() {
+        return new Moment(clocks.answerTime() - clocks.standstills.skippedMillis(), clocks.now);
+    }
+
+    private void note(Moment start, long number, Latecomers latecomers, boolean recurs) {
+        long millis = Math.max(0, end().time() - start.time());
+        long stoodMillis = Math.clamp(millis - (clocks.now - start.groupTime()), 0, millis);
+        noted = new EndedRound(number, millis, stoodMillis, latecomers, recurs);
     }
 
     boolean hasEndedRound() {
@@ -49,7 +77,7 @@ final class RoundEnds {
         String caller = call.kind() == CallHeader.GENERATED || call.kind() == CallHeader.UNRECORDED
                 ? ""
                 : call.client().toString();
-        space.roundTimes().add(ended.recurs ? name : null, ended.millis, clocks.clusterTime);
+        space.roundTimes().add(ended.recurs ? name : null, ended.millis, clocks.answerTime());
         slowest.add(new SlowRound(
                 space.generation,
                 call.type().toString(),
@@ -60,7 +88,8 @@ final class RoundEnds {
                 late.lateMillis(),
                 late.millisSinceLast(clocks.now),
                 0,
-                clocks.clusterTime,
-                Map.of()));
+                clocks.answerTime(),
+                Map.of(),
+                new SlowRound.Causes(ended.stoodMillis, late.holdUps())));
     }
 }

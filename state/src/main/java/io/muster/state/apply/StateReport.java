@@ -194,4 +194,9 @@ record StateReport(
     public List<SlowRound> takeSlowRounds() {
         return endedRounds.take();
     }
+
+    @Override
+    public void noteLateAnswer(long clusterTime) {
+        namespaces.clocks.lateAnswerAt = clusterTime;
+    }
 }

@@ -13,8 +13,11 @@ public final class GroupClocks {
     /** Far beyond any real time, and small enough that sums of a few cannot overflow. */
     public static final long MAX_MILLIS = 1L << 60;
 
-    /** A failover may put the cluster's time so far ahead of the group's. More is not counted as waiting. */
+    /** If the cluster's time jumps further ahead of the group's, a wall clock has been stepped, unless the log says otherwise. */
     public static final long LONGEST_GAP_MILLIS = 30_000;
+
+    /** As an entry's cluster time, it says otherwise: the gap that follows has really passed. */
+    public static final long AFTER_OUTAGE = 0;
 
     /** Above any number that a group reached under an earlier release. */
     private static final long FIRST_ALIGNED_NUMBER = 1L << 48;
@@ -31,8 +34,10 @@ public final class GroupClocks {
 
     public long clusterTime;
 
-    /** What wall clocks' steps and long outages have added to {@link #clusterTime}. It is not replicated, and decides nothing. */
-    public long skippedMillis;
+    public final Standstills standstills = new Standstills();
+
+    /** The cluster time at which this replica last answered calls that had waited long for their commit. It decides nothing. */
+    public long lateAnswerAt;
 
     /** A call stamped below this may belong to a client that was forgotten. */
     public long horizon;
@@ -66,15 +71,24 @@ public final class GroupClocks {
     }
 
     public void advance(long elapsedMillis, long clusterTimeNow) {
-        now = Math.min(now + Math.clamp(elapsedMillis, 0, MAX_MILLIS), MAX_MILLIS);
-        long gap = clusterTimeNow - clusterTime - Math.clamp(elapsedMillis, 0, MAX_MILLIS);
-        skippedMillis += gap > LONGEST_GAP_MILLIS ? gap : 0;
+        long elapsed = Math.clamp(elapsedMillis, 0, MAX_MILLIS);
+        if (clusterTimeNow == AFTER_OUTAGE) {
+            standstills.expectOutage(now);
+        } else if (clusterTime > 0) {
+            standstills.addGap(now, Math.max(0, clusterTimeNow - clusterTime) - elapsed);
+        }
+        now = Math.min(now + elapsed, MAX_MILLIS);
         clusterTime = Math.max(clusterTime, clusterTimeNow);
     }
 
-    /** For measuring waits and rounds: unlike {@link #now}, it goes on through a failover. */
+    /** For measuring waits and rounds: unlike {@link #now}, it goes on through an outage. */
     public long steadyTime() {
-        return clusterTime - skippedMillis;
+        return clusterTime - standstills.skippedMillis();
+    }
+
+    /** The cluster time at which the calls in hand are answered, as far as this replica knows. */
+    public long answerTime() {
+        return Math.max(clusterTime, lateAnswerAt);
     }
 
     public void retire(long number) {
@@ -86,7 +100,7 @@ public final class GroupClocks {
         copy.version = version;
         copy.now = now;
         copy.clusterTime = clusterTime;
-        copy.skippedMillis = skippedMillis;
+        standstills.copyTo(copy.standstills);
         copy.horizon = horizon;
         copy.nextNumber = nextNumber;
         copy.retiredNumber = retiredNumber;

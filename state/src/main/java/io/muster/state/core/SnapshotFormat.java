@@ -12,6 +12,8 @@ public final class SnapshotFormat {
 
     private static final int OLDEST_VERSION = 1;
 
+    public static final int FIRST_WITH_TIMES = 7;
+
     /** A chunk ends with the first entry that takes it past this. */
     public static final int CHUNK_BYTES = 16 << 10;
 
@@ -76,6 +78,9 @@ public final class SnapshotFormat {
 
     /** Before any object, unless all have plenty: {@link GroupClocks#quotaRoom}. */
     public static final int QUOTA_ROOM = 41;
+
+    /** Before any object, since version 7: what monitoring knows of rounds. Replicas differ in it, so the digest leaves it out. */
+    public static final int TIMES = 50;
 
     private SnapshotFormat() {}
 

@@ -35,9 +35,8 @@ public final class NamespaceState {
     /** How far over it is, as {@link QuotaSteps} counts. */
     public int quotaStep;
 
-    /** Null until a round has ended. */
-    @Nullable
-    RoundTimes roundTimes;
+    /** Null until a round has begun. */
+    public @Nullable RoundTimes roundTimes;
 
     // What Namespaces last counted and scheduled for it.
     long countedBytes;
@@ -99,6 +98,9 @@ public final class NamespaceState {
         objects.splitOff(firstKey, upper.objects);
         clients.splitOff(firstSlot, upper.clients);
         room.splitOff(firstKey, upper.room);
+        if (roundTimes != null) {
+            roundTimes.starts.splitOff(firstKey, upper.roundTimes().starts);
+        }
         for (Waits waits : upper.room.byObject()) {
             waits.disperseAll();
             for (Waiter waiter : waits.waiters()) {

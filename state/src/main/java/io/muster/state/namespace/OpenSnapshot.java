@@ -140,6 +140,9 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             out.u8(SnapshotFormat.OVERDRAWN);
         }
         digest = Hashes.of(out.array(), 0, out.size());
+        if (version >= SnapshotFormat.FIRST_WITH_TIMES) {
+            out.u8(SnapshotFormat.TIMES).blob(RoundTimes.save(namespaces));
+        }
         for (NamespaceState space : namespaces.all()) {
             droppedBytes.put(space.generation, 0L);
             tables.add(new Table(space.generation, space.objects));

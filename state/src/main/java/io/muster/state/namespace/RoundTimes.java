@@ -1,8 +1,9 @@
 package io.muster.state.namespace;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.state.api.RoundSummary;
-import io.muster.state.core.GroupClocks;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import io.muster.state.core.SnapshotFormat;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -14,21 +15,19 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long one namespace's latest rounds took in one group. It is in no snapshot, but every replica
- * keeps it, so it outlives a failover.
+ * How long one namespace's latest rounds took in one group. Every replica keeps it, so it outlives a failover. A
+ * snapshot has the last round and the starts of the current ones.
  */
 public final class RoundTimes {
     private static final int SECONDS_KEPT = 120;
     private static final int MOST_POINTS = 4 * SECONDS_KEPT;
-    private static final int OBJECTS_KEPT = 256;
     private static final int NAMESPACES_REPORTED = 100;
     private static final long BYTES = 300;
     private static final long BYTES_PER_SECOND = 72;
-    private static final long BYTES_PER_OBJECT = 64;
 
+    public final RoundStarts starts = new RoundStarts();
     private final long namespace;
     private final Deque<Second> history = new ArrayDeque<>(1);
-    private final Long2LongLinkedOpenHashMap lastEndByObject = new Long2LongLinkedOpenHashMap(1);
     private @Nullable RoundSummary untaken;
     private long latestMillis;
     private long latestAt;
@@ -38,21 +37,6 @@ public final class RoundTimes {
 
     RoundTimes(long namespace) {
         this.namespace = namespace;
-        lastEndByObject.defaultReturnValue(Waits.UNKNOWN);
-    }
-
-    /** A round lasts from the end of the object's last. Its first lasts from its first wait. Returns its time, or -1. */
-    public long endCycle(long key, @Nullable Waits waits, GroupClocks clocks) {
-        long now = clocks.steadyTime();
-        long began = lastEndByObject.putAndMoveToLast(key, now);
-        if (lastEndByObject.size() > OBJECTS_KEPT) {
-            lastEndByObject.removeFirstLong();
-        }
-        if (waits != null) {
-            began = began == Waits.UNKNOWN ? waits.since : began;
-            waits.since = now;
-        }
-        return began == Waits.UNKNOWN ? -1 : now - began;
     }
 
     public void add(@Nullable String object, long millis, long now) {
@@ -78,7 +62,7 @@ public final class RoundTimes {
     }
 
     long bytes() {
-        return BYTES + BYTES_PER_SECOND * history.size() + BYTES_PER_OBJECT * lastEndByObject.size();
+        return BYTES + BYTES_PER_SECOND * history.size() + starts.bytes();
     }
 
     /** The rounds that have ended since this was last called. */
@@ -109,6 +93,49 @@ public final class RoundTimes {
                         new long[] {times.latestAt, times.latestMillis}))
                 .toList();
         return Map.of("namespaces", namespaces, "end", end);
+    }
+
+    /** Writes a snapshot's {@link SnapshotFormat#TIMES}, for as many of the newest namespaces as fit a chunk. */
+    static byte[] save(GroupNamespaces spaces) {
+        ByteWriter out = new ByteWriter();
+        spaces.clocks.standstills.write(out);
+        spaces.all().stream()
+                .map(space -> space.roundTimes)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(times -> -times.namespace))
+                .takeWhile(_ -> out.size() < SnapshotFormat.CHUNK_BYTES)
+                .forEach(times -> times.write(out.varint(times.namespace)));
+        return out.toArray();
+    }
+
+    /** Comes after the namespaces' objects. */
+    public static void restore(GroupNamespaces spaces, byte[] saved) {
+        ByteReader in = new ByteReader(saved);
+        spaces.clocks.standstills.restore(in);
+        while (in.hasMore()) {
+            long generation = in.varint();
+            RoundTimes times = spaces.find(generation) == null
+                    ? new RoundTimes(generation)
+                    : spaces.change(generation).roundTimes();
+            times.starts.restore(in);
+            if (in.bool()) {
+                times.add(in.bool() ? in.text() : null, in.signed(), in.signed());
+                times.untaken = null;
+            }
+        }
+    }
+
+    private void write(ByteWriter out) {
+        starts.write(out);
+        out.bool(!history.isEmpty());
+        if (!history.isEmpty()) {
+            String object = history.getLast().object;
+            out.bool(object != null);
+            if (object != null) {
+                out.text(object);
+            }
+            out.signed(latestMillis).signed(latestAt);
+        }
     }
 
     private RoundSummary take() {

@@ -38,6 +38,8 @@ final class SnapshotParser {
 
         default void goneBack(long generation) {}
 
+        default void times(byte[] saved) {}
+
         default void object(long generation, ByteReader type, byte[] name, long key) {}
 
         default void part(ByteReader part) {}
@@ -129,6 +131,7 @@ final class SnapshotParser {
                     }
                 }
                 case SnapshotFormat.REOPENED -> namespaces.reopen(readNumber(in), readNumber(in));
+                case SnapshotFormat.TIMES -> visitor.times(in.blob());
                 case SnapshotFormat.ERA -> namespaces.clocks.era = in.i32();
                 case SnapshotFormat.RETIRED_NUMBER -> {
                     namespaces.clocks.retire(readNumber(in));

@@ -19,6 +19,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.namespace.Alarm;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.RoundTimes;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
 import io.muster.state.namespace.Waits;
@@ -53,6 +54,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     private long parkedRecords;
     private long endedBytes;
     private @Nullable Object longResult;
+    private byte @Nullable [] times;
 
     // The item being read, which joins its table when it ends.
     private @Nullable NamespaceState space;
@@ -81,12 +83,20 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
         require(reader.hasEnded(), "its last chunk is missing");
         unlinked.forEach(this::link);
         require(parkedRecords == 0, "a parked call has no waiter");
+        if (times != null) {
+            RoundTimes.restore(namespaces, times);
+        }
         return new StateMachine(reader.start(), reader.end(), types, namespaces, gate, extension);
     }
 
     @Override
     public void type(ByteReader saved) {
         types.install(saved);
+    }
+
+    @Override
+    public void times(byte[] saved) {
+        times = saved;
     }
 
     @Override

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.muster.cli.common.Polling;
 import io.muster.cli.common.Survey;
 import io.muster.cli.local.LocalCluster;
-import io.muster.cli.local.NodeProcess;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.node.identity.NodeIdentity;
@@ -46,11 +45,6 @@ class IdentityIT extends LocalClusterFixture {
         Leftovers.clear(scratch);
     }
 
-    private static void signal(String signal, NodeProcess node) throws Exception {
-        String pid = Long.toString(node.process().orElseThrow().pid());
-        assertThat(new ProcessBuilder("kill", signal, pid).start().waitFor()).isZero();
-    }
-
     private void killNodes() {
         started.forEach(Shell.Started::close);
     }
@@ -80,10 +74,10 @@ class IdentityIT extends LocalClusterFixture {
         node(moved, copyToAnotherMachine(cluster.node(2).data(), "current"));
         await(cluster, view -> view.health().whyNotTrustDisk(2) == null);
         assertThat(shell.run("status").succeeds()).contains("`muster trust-disk " + moved + "`");
-        signal("-STOP", cluster.node(1));
+        Signals.freeze(cluster.node(1));
         try (Shell.Started vouching = shell.start("trust-disk", moved, "--cluster", moved)) {
             Thread.sleep(Survey.USUAL_TIMEOUT.multipliedBy(2)); // Its first survey takes the partner for dead.
-            signal("-CONT", cluster.node(1));
+            Signals.thaw(cluster.node(1));
             vouching.finish().succeeds();
         }
         assertNothingIsLost(cluster);

@@ -2,6 +2,8 @@ package io.muster.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.muster.cli.common.Json;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -87,7 +90,8 @@ class StatusPageIT {
     @Test
     void aNamespaceHasItsLimitsAndRoundTimes() throws Exception {
         open(DESKTOP);
-        browser.await("#runs", "night Memory .* of 1.0 GiB Time left 11 h 5\\d min Last round \\d.*s, ended");
+        browser.await(
+                "#runs", "night under way Memory .* of 1.0 GiB Expires in 11 h 5\\d min Last round \\d.*s, ended");
         assertThat(browser.evaluate("document.querySelector('#runs path').getAttribute('d')")
                         .asText())
                 .contains("L");
@@ -135,7 +139,7 @@ class StatusPageIT {
             assertThat(browser.text("#tasks")).contains("9 running w10");
             String age = "#tasks [data-key=\"11\"] .quiet";
             browser.await(age, "^(?!" + browser.text(age) + "$)");
-            browser.await("#runs", "levels Memory .*? Time left no limit Last round \\d");
+            browser.await("#runs", "levels under way Memory .*? Expires in never Last round \\d");
         } finally {
             driver.namespaces().drop(levels);
         }
@@ -165,6 +169,71 @@ class StatusPageIT {
         browser.await("#waits", "later latch");
         assertThat(browser.evaluate("String(getSelection())").asText()).isEqualTo("splits");
         assertThat(browser.text("#waits details")).contains("11");
+    }
+
+    @Test
+    void aHalfArrivedBarrierShowsThoughNobodyWaitsThere() throws Exception {
+        Namespace dusk = driver.namespaces().create("dusk");
+        try (Muster worker = cluster.client().namespace(dusk).connect()) {
+            worker.call("barrier", "gate", "arrive", 2, 0, 0);
+            open(DESKTOP);
+            browser.await("#waits", "dusk / gate 0 \\d[^/]* nobody waits 1 of 2 1");
+            browser.saveScreenshot("status-page.png");
+        } finally {
+            driver.namespaces().drop(dusk);
+        }
+    }
+
+    @Test
+    void runsThatAreUnderWayComeFirstAndAnyCanBeSearchedFor() throws Exception {
+        List<Namespace> idle = IntStream.range(0, 105)
+                .mapToObj(i -> driver.namespaces().create(i == 0 ? "Old&#1" : "idle-" + i))
+                .toList();
+        try {
+            open(DESKTOP);
+            assertThat(browser.await("#runs", "more namespaces are not shown"))
+                    .startsWith("night under way")
+                    .doesNotContain("Old&#1");
+            search("old&#");
+            assertThat(browser.await("#runs", "Old&#1")).doesNotContain("night", "idle");
+            search(MARKUP);
+            browser.await("#runs", "None has such a name");
+            assertThat(browser.evaluate("document.images.length").asInt()).isZero();
+        } finally {
+            idle.forEach(driver.namespaces()::drop);
+        }
+    }
+
+    @Test
+    void aFrozenNodesPageSaysSoAndLinksToTheOthers() throws Exception {
+        open(DESKTOP);
+        browser.await("#verdict", "All calls are served");
+        List<String> others = Stream.of(1, 2)
+                .map(node -> "https://" + cluster.view().map().member(node).http() + "/")
+                .toList();
+        // The request for data may wait for 10 s. Here it never ends, so only the page's quick question can notice.
+        browser.evaluate("""
+                const fetchAsUsual = fetch;
+                fetch = (url, options) => url.pathname == '/status.json' ? new Promise(() => {}) : fetchAsUsual(url, options);
+                """);
+        Signals.freeze(cluster.node(0));
+        try {
+            browser.await("#verdict", "This node does not answer, so what is shown is .* old");
+            assertThat(browser.evaluate("[...document.querySelectorAll('#verdict a')].map(link => link.href)"))
+                    .map(JsonNode::asText)
+                    .isEqualTo(others);
+            browser.saveScreenshot("status-page-frozen.png");
+        } finally {
+            Signals.thaw(cluster.node(0));
+        }
+        cluster.awaitHealthy();
+    }
+
+    private static void search(String text) throws Exception {
+        browser.evaluate("""
+                document.querySelector('#search').value = %s;
+                document.querySelector('#search').dispatchEvent(new Event('input'));
+                """.formatted(Json.line(text)));
     }
 
     @Test
