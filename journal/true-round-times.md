@@ -66,7 +66,7 @@ about 3 s leaves it open, and `explain` says so. The worker's home does see its 
 ## The page
 
 The page's data may take seconds when other nodes are down, so a short limit on that request would cry wolf. A second loop asks `/health` every
-half second, with a limit of 2 s. The search goes to the node, since the list is cut at 100 runs.
+half second, with a limit of 2 s. In one run on a busy machine, Chromium showed the warning 2.2 s after the freeze. The search goes to the node, since the list is cut at 100 runs.
 
 ## Tests
 
