@@ -36,6 +36,18 @@ returns 1,000, before each jar. A node's count of mismatches is lost when it res
 After the raise, 0.6.0's `status` and a joining node of 0.6.0 died with a stack trace on the map's new format. Nodes now refuse them
 in words that name the release. Nothing else failed.
 
+All of these ran on four cores of a busy machine:
+
+| Run | Result |
+|---|---|
+| 25 scenarios of the fault suite on mixed clusters, at the short size with seed 1, shortly before the gate landed | All passed. |
+| `own-type`, `tasks` and `grow-and-shrink` with seed 2, once deployed types and tasks had their switches | All passed. |
+| One forest of 400 trees by levels, fitted in 123 s by 0.7.0's package, while all three nodes were replaced and the cluster was raised | It equalled one process's. |
+| The three tests of `RollingUpgradeIT` and `InterruptedFinishIT`, and Python's, twice beside busy loops | All passed. Without the loops the former took 6 minutes one after the other, and the latter 80 s. |
+
+The other 19 scenarios, and the full size, have not run on mixed clusters. Python's test trains many small forests back to back,
+since the length of one cannot be tied to the upgrade's without timing.
+
 ## A driver and workers of different releases
 
 A call and an outcome are tuples, and one more field would crash 0.6.0 with a `TypeError`, after which the run hangs. Both already hold
