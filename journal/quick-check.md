@@ -35,5 +35,4 @@ That follows their 30, 11 and 14 minutes on two cores. Before, all three compete
 ## A failure on the way
 
 `StallWatchTest.aConnectionWhoseReaderPausesIsKept` failed once, at a load of 90: the connection was closed after about 1.6 s.
-The cause has not been shown. The likeliest is that Linux answers only one window probe in 500 ms. The second probe then goes unanswered, and from
-the third until its answer `StallWatch` sees two probes and over 800 ms of silence. If so, it also happens on real networks, where that gap is a round trip.
+That was [a fault of the product](bugs/paused-reader-looks-like-loss.md).

@@ -55,10 +55,8 @@ final class StallWatch {
             return false;
         }
         channel.tcpInfo(info);
-        // A reader that has paused closes its window. Nothing is then sent again, and its kernel answers each probe.
-        boolean retrying = info.retransmits() > 1 || info.probes() > 1;
         long silentMillis = Math.min(info.lastAckRecv(), watchedMillis);
-        if (retrying && silentMillis >= STALLED_MILLIS) {
+        if (hasLostRetry(info.retransmits(), info.probes()) && silentMillis >= STALLED_MILLIS) {
             channel.config().setSoLinger(0); // Or the kernel would go on trying, and deliver stale packets much later.
             thread.execute(channel::close);
             return false;
@@ -66,6 +64,14 @@ final class StallWatch {
         if (info.unacked() > 0) {
             nextLookMillis = Math.min(nextLookMillis, STALLED_MILLIS - silentMillis);
         }
-        return info.unacked() > 0 || info.backoff() > 0;
+        return info.unacked() > 0 || info.backoff() > 0 || info.probes() > 0;
+    }
+
+    /**
+     * The latest retry may still be on its way. A reader that has paused closes its window, and is sent probes instead.
+     * Its kernel answers only one of those in half a second ({@code tcp_invalid_ratelimit}), so it may have ignored another.
+     */
+    static boolean hasLostRetry(int retransmits, int unansweredProbes) {
+        return retransmits > 1 || unansweredProbes > 2;
     }
 }

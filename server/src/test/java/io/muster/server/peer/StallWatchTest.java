@@ -13,6 +13,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -68,6 +70,24 @@ class StallWatchTest {
     void aConnectionWhoseReaderPausesIsKept() throws Exception {
         write(32 << 20);
         assertThat(writer.closeFuture().await(3, SECONDS)).isFalse();
+    }
+
+    /** What Linux reports of every paused reader between its third probe and the answer, which loopback makes too brief to meet. */
+    @Test
+    void oneIgnoredProbeAndOneOnItsWayAreNoLoss() {
+        assertThat(StallWatch.hasLostRetry(0, 2)).isFalse();
+    }
+
+    @Test
+    void aConnectionThatIsCutWhileItsReaderPausesIsClosed() throws Exception {
+        write(32 << 20);
+        EpollTcpInfo info = new EpollTcpInfo();
+        while (((EpollSocketChannel) writer).tcpInfo(info).backoff() == 0 || info.unacked() > 0) {
+            Thread.sleep(10);
+        }
+        dropAllThatReaches(reader.get());
+        write(1);
+        assertThat(writer.closeFuture().await(60, SECONDS)).isTrue();
     }
 
     @Test
