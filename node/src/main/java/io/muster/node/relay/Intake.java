@@ -4,14 +4,20 @@ import io.muster.node.bulk.Inlet;
 import io.muster.node.bulk.Inlets;
 import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Intake {
     private static final List<Share> EITHER_SHARE = List.of(Share.RESERVE, Share.COMMON);
+    private static final long HEAD_OF_LINE = -1;
 
     final Inlets inlets;
 
     private final Map<Session, Queue<ClientRequest>> held = new LinkedHashMap<>();
+    /** For each session whose first held call renews a lease, oldest first: what moves it to the head of the line. */
+    private final SequencedMap<Session, Runnable> renewals = new LinkedHashMap<>();
+
     private final Relay relay;
     private final RelayBudget budget;
     private final Executor relayThread;
@@ -53,7 +63,7 @@ final class Intake {
         Session session = request.session;
         int length = request.length();
         Share share = isPaused(session) ? null : shareWithRoom(session, length);
-        if (share == null && !request.isChain && session.mayUseReserve(length) && Admission.isForNode(request.rest())) {
+        if (share == null && session.mayUseReserve(length) && isLoneCall(request, Admission::isForNode)) {
             share = Share.RESERVE; // An operator needs the node's own answers most when all else is stuck.
         }
         if (share != null) {
@@ -66,13 +76,14 @@ final class Intake {
         Queue<ClientRequest> calls = held.computeIfAbsent(session, _ -> new ArrayDeque<>(2));
         calls.add(request);
         if (calls.size() == 1) {
-            joinLine(session, length);
+            joinLine(request);
             session.pause();
         }
     }
 
     void forget(Session session) {
         held.remove(session);
+        renewals.remove(session);
     }
 
     void forEachInLine(Consumer<Session> action) {
@@ -102,24 +113,56 @@ final class Intake {
         return relay.shares.withRoom(session.mayUseReserve(length));
     }
 
-    /**
-     * For the first call that the session has held. It stands in line for every share that it may use, and takes the first
-     * that has room. Otherwise later calls would pass it through one share for as long as slow calls held the other.
-     */
-    private void joinLine(Session session, int length) {
-        long bytes = PendingCall.weightOf(length);
+    private static boolean isLoneCall(ClientRequest request, Predicate<CallView> kind) {
+        ByteReader call = request.rest();
+        try {
+            return !request.isChain && kind.test(new CallView().wrap(call.array(), call.position(), call.remaining()));
+        } catch (MalformedException _) {
+            return false; // It is refused when its turn comes.
+        }
+    }
+
+    /** For the first call that its session has held. */
+    private void joinLine(ClientRequest request) {
         List<Runnable> waysOut = new ArrayList<>(2);
-        for (Share share : session.mayUseReserve(length) ? EITHER_SHARE : List.of(Share.COMMON)) {
+        takePlaces(request, Credits.LAST, waysOut);
+        if (isLoneCall(request, LeaseCalls::isRenewal)) {
+            renewals.put(request.session, () -> takePlaces(request, HEAD_OF_LINE, waysOut));
+        }
+    }
+
+    /**
+     * The call stands in line for every share that it may use, and takes the first that has room. Otherwise later calls
+     * would pass it through one share for as long as slow calls held the other.
+     */
+    private void takePlaces(ClientRequest request, long order, List<Runnable> waysOut) {
+        Session session = request.session;
+        long bytes = PendingCall.weightOf(request.length());
+        for (Share share : session.mayUseReserve(request.length()) ? EITHER_SHARE : List.of(Share.COMMON)) {
             Credits credits = relay.shares.of(share);
             Runnable granted = () -> {
                 if (!waysOut.isEmpty()) {
                     waysOut.forEach(Runnable::run);
                     waysOut.clear();
+                    renewals.remove(session);
+                    if (order != HEAD_OF_LINE) {
+                        letOneRenewalPass();
+                    }
                     admitHeld(session, share);
                 }
                 credits.giveBack(bytes);
             };
-            waysOut.add(credits.request(bytes, Fill.ALL, () -> relayThread.execute(granted)));
+            waysOut.add(credits.request(bytes, Fill.ALL, order, () -> relayThread.execute(granted)));
+        }
+    }
+
+    /**
+     * A lease runs while its renewal waits. Only one may pass for each call that has had its proper turn, or renewals of
+     * short leases could keep out the very work that they are for.
+     */
+    private void letOneRenewalPass() {
+        if (!renewals.isEmpty()) {
+            renewals.pollFirstEntry().getValue().run();
         }
     }
 
@@ -138,7 +181,7 @@ final class Intake {
             }
             share = shareWithRoom(session, calls.element().length());
             if (share == null) {
-                joinLine(session, calls.element().length());
+                joinLine(calls.element());
                 return;
             }
         }
