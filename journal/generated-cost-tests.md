@@ -62,3 +62,37 @@ Reserving them would let a full node refuse the calls that drain it. It would al
 One list in `protocol` could serve all the Java code, but Python would still need a copy, and the lists are in five modules that were being rewritten.
 So `testing/method-traits.txt` has a row for each method, and a test in each language compares the lists with it. They differed only for calls that a client makes for
 itself: Python's client knows that a checkpoint's `load` reads, and that `try-receive` and `let-go` concern leases, and Java's does not.
+
+## An independent review
+
+The tolerances had been set after seeing the data, so a reviewer who had not written the tests planted other faults, one in each place. The tests of forecasts and twins were read, and not planted in again.
+
+| Planted | Result |
+|---|---|
+| A counter's `add` keeps 48 bytes, or its `set` 500 | Both are caught, by the weight. |
+| A value weighs a quarter too little | Caught, by the weight. |
+| A checkpoint weighs a tenth too little | Missed, as the tolerance of a fifth says. |
+| A map's merges reserve a quarter too little | Caught in 13 usages. |
+| A new round reserves half of its sum | Caught, also in the two usages that are listed as undercharged. |
+| A grant of tasks reserves nothing | Caught, by 755 to 8,055 bytes a call. |
+| A queue's `put`, a roster's party or a semaphore's lease reserves nothing | All three are missed. Each keeps no more than its place in the log prepays and the slack allows. |
+
+**Verdict on the generated tests: they can fail, and their tolerances stand.** The main slack, `Room.SLIGHT_BYTES`, is the product's own bound and was not fitted. The fitted ones are 3%, 4 KB a series and a fifth of the weight.
+A fault of a quarter showed through each. These are the things that they do not show:
+
+- A reservation that is needed only so that a full node refuses the call. Such a call is prepaid, so removing its reservation changes no charge.
+- One costly call among many cheap ones, since a series is judged by its mean.
+- A charge or a weight that is too high.
+- Growth up to 768 bytes in any series of a listed usage, since only its worst series is held to the range.
+- Deployed types, the system's types, and the rules of version 6.
+
+**Verdict on `TaskSetTest`'s bounds, which went from 500 to 760: they are as strict as before.** They show that an ended set drops its schedule. The fixed part of a set's weight rose by the same 260 bytes, from 80 to 340,
+so the room that is left for anything else is unchanged. With the schedule kept on purpose, both fail.
+
+**The nine undercharged usages were left.** Three ways to mend them were considered, and none was built:
+
+| Way | Why not |
+|---|---|
+| Reserve the tables | A full node would refuse the `receive` that drains it. |
+| Charge them afterwards, with `chargeUnforeseen` | A charge of over 256 bytes that passes the ceiling puts off the group's ordinary calls. A queue makes its tables again whenever it has had no lease, so any `receive` could stall its group while a replica catches up. |
+| Weigh them in advance | Every idle queue would weigh several times what it takes, and a cluster may have millions. It does nothing for rounds, of which one object has many. |
