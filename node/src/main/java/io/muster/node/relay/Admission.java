@@ -68,14 +68,6 @@ final class Admission {
         return call.isSystem() && call.type().is(NODE_TYPE);
     }
 
-    static boolean isForNode(ByteReader call) {
-        try {
-            return isForNode(new CallView().wrap(call.array(), call.position(), call.remaining()));
-        } catch (MalformedException _) {
-            return false; // It is refused when its turn comes.
-        }
-    }
-
     /** Turns back a chain that is too long or badly cut, before any of its calls has run. */
     static byte @Nullable [] chainRefusal(ByteReader calls) {
         try {
