@@ -28,6 +28,7 @@ bug whose cause teaches something.
 - [Running users' code without trusting it to be deterministic](own-types.md)
 - [Running deployed code in a process of its own](code-process.md)
 - [The Redis port](redis-port.md)
+- [A deployed type's state is plain data](plain-data.md)
 
 ## Exactly once
 
@@ -40,6 +41,7 @@ bug whose cause teaches something.
 - [Turns](turns.md)
 - [Chains: fewer round trips in a round](chains.md)
 - [Noticing that a group has gone back](eras.md)
+- [A named client holds no lease](no-named-leases.md)
 
 ## Tasks and training
 
@@ -52,6 +54,7 @@ bug whose cause teaches something.
 - [Forests with scikit-learn's interface](forests.md)
 - [Where a forest's workers wait](forest-waits.md)
 - [LightGBM over Muster](lightgbm.md)
+- [Bins that have no cliff, and training on the data that was given](bins.md)
 
 ## Small calls and rounds
 
@@ -117,6 +120,7 @@ bug whose cause teaches something.
 - [One instant across groups, restored into other groups](backup.md)
 - [Salvage in place of a forced recovery](salvage.md)
 - [An upgrade opens the folders whole, or changes nothing](upgrade-trial.md)
+- [A new release is the old one until its cluster is raised](version-gate.md)
 
 ## Failures and placement
 
@@ -134,6 +138,7 @@ bug whose cause teaches something.
 - [TLS: whose name, and what it costs](tls.md)
 - [Reloading credentials, and tokens for one run](credentials.md)
 - [A run on the status page](status-page.md)
+- [Rounds' times across an outage](true-round-times.md)
 
 ## How Muster is tested
 
@@ -150,6 +155,10 @@ bug whose cause teaches something.
 - [Second readings of the checks that changed for 0.6.0](second-readings.md)
 - [Checking every answer without keeping it](checking-every-answer.md)
 - [Running every test on a small or fresh machine](small-machines.md)
+- [Fresh seeds during the work on 0.7.0](fresh-seeds.md)
+- [Generated tests of what each method costs](generated-cost-tests.md)
+- [A check that fits before each commit](quick-check.md)
+- [Testing that two releases can serve together](testing-rolling-upgrades.md)
 
 ## What independent checks found
 
@@ -163,6 +172,11 @@ bug whose cause teaches something.
 - [Checking pulled calls, endorsed reads, running ahead and the JVM's cache](checking-bulk.md)
 - [Checking the log, packed totals and small heaps](checking-the-store.md)
 - [Checking where the features of 0.5.0 meet](checking-the-release.md)
+- [An independent check of the bins, saved indexes, caches and reuse](checking-forests-and-reuse.md)
+- [An independent check of plain data](checking-plain-data.md)
+- [An independent check of the rules for named clients](checking-the-plain-rules.md)
+- [The full fault suite on the fixes of 0.6.0](fault-suite-on-0.6.0.md)
+- [The last checks of 0.6.0](last-checks-of-0.6.0.md)
 
 ## The code and the manual
 
