@@ -35,8 +35,11 @@ final class HeldRounds {
     private static final byte[] WHO_WAITS = "waiting".getBytes(UTF_8);
     private static final int BYTES_PER_FOLLOWER = 256;
 
-    /** A monitor must answer also while a long total is on its way to the log. Its next look finds those parties. */
-    private static final long MONITORS_PATIENCE_MILLIS = 700;
+    /**
+     * How long a call that is for no one object waits for totals on their way to the log. A monitor's next look finds the
+     * parties that it has passed. A takeover that passes its own stale member only has the pile's others sent again.
+     */
+    private static final long BYSTANDERS_PATIENCE_MILLIS = 700;
 
     private final LedGroup group;
     private final Consumer<OfferedPile> release;
@@ -232,7 +235,7 @@ final class HeldRounds {
     private void passOn(CallSection calls, @Nullable RoundScope awaited, long now, Consumer<CallSection> passOn) {
         if (awaited != null && followingBytes < mostFollowingBytes) {
             CallSection kept = calls.compact();
-            long latestAt = awaited.equals(RoundScope.GROUP) ? now + MONITORS_PATIENCE_MILLIS : Long.MAX_VALUE;
+            long latestAt = awaited.objectKey == null ? now + BYSTANDERS_PATIENCE_MILLIS : Long.MAX_VALUE;
             follow(awaited, latestAt, BYTES_PER_FOLLOWER + kept.length(), () -> passOn.accept(kept));
         } else if (calls.length() > 0) {
             passOn.accept(calls);

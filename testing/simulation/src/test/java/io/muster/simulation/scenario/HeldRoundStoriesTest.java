@@ -108,6 +108,59 @@ class HeldRoundStoriesTest extends PileStory {
     }
 
     @Test
+    void aTakeoverDoesNotWaitForAPileThatIsSlowToCome() {
+        valueOf(clientNamed("bystander", e).muster().callAsync("counter", "begun", "add", 1));
+        arrive(0, 3);
+        slowDownTotalsFromD();
+
+        SimulatedClient rerun = clientNamed("bystander", e);
+        valueOf(rerun.muster().callAsync("counter", "begun", "add", 1));
+        within(SECOND, rerun.muster().callAsync("counter", "begun", "add", 1)::isDone);
+
+        assertThat(totalsLogged()).isZero();
+        world.runFor(2 * SECOND);
+        network.delay(_ -> 0);
+        finishFrom(3);
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    @Test
+    void aPartyWhoseTakeoverPassesItsPileCountsOnce() {
+        SimulatedClient firstRun = clientNamed("party 0", d);
+        var _ = firstRun.muster().allreduce("named", 3).reduceAsync(0, 0, bulk(1).elements());
+        var other = clientOnlyOf(d).muster().allreduce("named", 3).reduceAsync(1, 0, bulk(1).elements());
+        world.runFor(100 * MILLISECOND);
+        firstRun.kill();
+        slowDownTotalsFromD();
+
+        SimulatedClient rerun = clientNamed("party 0", e);
+        var again = rerun.muster().allreduce("named", 3).reduceAsync(0, 0, bulk(1).elements());
+        world.runFor(SECOND);
+        network.delay(_ -> 0);
+        var last = clientOnlyOf(e).muster().allreduce("named", 3).reduceAsync(2, 0, bulk(1).elements());
+
+        List.of(other, again, last).forEach(total -> assertThat(valueOf(total)).isEqualTo(bulk(3).elements()));
+    }
+
+    @Test
+    void aRerunWhoseTakeoverPassesItsPileMayMakeAnotherCallInsteadButNotBoth() {
+        SimulatedClient firstRun = clientNamed("party 0", d);
+        var _ = firstRun.muster().allreduce("named", 2).reduceAsync(0, 0, bulk(1).elements());
+        world.runFor(100 * MILLISECOND);
+        slowDownTotalsFromD();
+
+        var instead = clientNamed("party 0", e).muster().callAsync("counter", "instead", "add", 1);
+        within(SECOND, instead::isDone);
+        assertThat(instead).isCompleted();
+        network.delay(_ -> 0);
+        world.runFor(5 * SECOND);
+
+        var other = clientOnlyOf(e).muster().allreduce("named", 2).reduceAsync(1, 0, bulk(2).elements());
+        var anew = clientOnlyOf(e).muster().allreduce("named", 2).reduceAsync(0, 0, bulk(2).elements());
+        List.of(other, anew).forEach(total -> assertThat(valueOf(total)).isEqualTo(bulk(4).elements()));
+    }
+
+    @Test
     void aPartyThatHasCountedIsNotAddedToAPile() {
         resultOf(clientOnlyOf(d).call(contribution("contribute", 0, 0)));
         arrive(1, 4);
@@ -244,6 +297,10 @@ class HeldRoundStoriesTest extends PileStory {
         finishFrom(PARTIES);
         assertThat(totalsLogged()).isOne();
         assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    private void slowDownTotalsFromD() {
+        network.delay(packet -> totalsFrom(d).test(packet) ? 1500 * MILLISECOND : 0);
     }
 
     private void arrive(int from, int to) {
