@@ -102,7 +102,8 @@ our way; we take that to mean that much of the time below is waiting for memory.
   spends 13 µs and has twelve cores for it, where we have nine: the fourth of each node orders, logs and applies. Echo also
   writes to a socket just after reading it, while it is in the cache, and we write a commit later. Nine cores at 13 µs would
   be 0.75 of echo, so the target of 0.7 leaves almost nothing for a relay's own work. Next: read from the descriptor directly
-  too, which is 6% of a relay, and batch the sends through io_uring for the clients' sockets alone.
+  too, which is 6% of a relay. Batching the sends through io_uring is struck from this list: with multishot receives as well, an echo server
+  in C took 12.7 µs a call against epoll's 13.0, in three pairs of runs.
 - **Shared connections.** The primary's node thread is 85% busy: 35 points applying, 20 writing entries to two backups, 9
   reading. Twice Aeron needs half of that. Next: move the links to peers onto a relay's idle core, and shrink a call's 75 bytes
   by naming its client once in each run.

@@ -188,5 +188,5 @@ The last two columns are from a busier host.
 
 None reaches the aim, and the host changes more than any of them. Pauses are not the cause: leaving out the calls near one changed 5.3% to 5.0%.
 A node is 3.2 of its 4 cores busy: relays 1.9, the node thread 0.8, and the log and the followers' thread 0.2 each. The log waits for a core half as long again as it runs.
-A profile at half that rate was flat, with 65% in the kernel and no Java method over 2%. So the next idea is fewer system calls and wake-ups for each call, as `io_uring` would
-give, and not another setting. Pinning is the one setting that lowered the mean, and it [costs the round](combining.md#what-each-step-gave).
+A profile at half that rate was flat, with 65% in the kernel and no Java method over 2%. Fewer system calls looked like the next idea, but they are not: an echo server in C took 12.7 µs a call
+with `io_uring`, multishot receives and batched sends, and 13.0 µs with epoll, in three pairs of runs. The time is in TCP. Pinning is the one setting that lowered the mean, and it [costs the round](combining.md#what-each-step-gave).
