@@ -1,11 +1,11 @@
 package io.muster.node.relay;
 
-import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.SystemCall;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
+import io.muster.protocol.eras.EraRange;
 import io.muster.state.core.Slots;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,20 +15,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads groups' eras for calls that would not show a group to have gone back in time: a wait, which it may never answer,
  * and a checkpoint, which rests on calls to other groups.
  */
 final class EraChecks {
-    private final BatcherPort port;
+    private final TaskPort port;
     private final RelayEras eras;
     private final EraWitness witness;
 
     /** For each group that is being read, those who share the answer. */
     private final Map<Integer, Set<Sharer>> byGroup = new HashMap<>();
 
-    EraChecks(BatcherPort port, RelayEras eras, EraWitness witness) {
+    EraChecks(TaskPort port, RelayEras eras, EraWitness witness) {
         this.port = port;
         this.eras = eras;
         this.witness = witness;
@@ -41,9 +42,9 @@ final class EraChecks {
         }
     }
 
-    /** Answers the call once all these groups have been read, however long that takes. */
-    void beforeCheckpoint(int[] groups, long tag, BooleanSupplier isGone) {
-        Check check = new Check(tag, isGone, groups.length);
+    /** Answers the call once all these groups have been read, however long that takes. It fails if they lack any expected eras. */
+    void beforeCheckpoint(int[] groups, @Nullable Long expectedDigest, long tag, BooleanSupplier isGone) {
+        Check check = new Check(tag, isGone, groups, expectedDigest);
         for (int group : groups) {
             read(group, check);
         }
@@ -80,16 +81,21 @@ final class EraChecks {
 
     private final class Check implements Sharer {
         private static final byte[] NOT_READ = Status.NOT_SENT.result("a group's era could not be read");
+        private static final byte[] OTHER_ERAS = Status.ABORTED.result("the groups' eras are not those expected");
 
         private final long tag;
         private final BooleanSupplier isGone;
+        private final int[] groups;
+        private final @Nullable Long expectedDigest;
         private int unanswered;
         private boolean areAllRead = true;
 
-        Check(long tag, BooleanSupplier isGone, int groups) {
+        Check(long tag, BooleanSupplier isGone, int[] groups, @Nullable Long expectedDigest) {
             this.tag = tag;
             this.isGone = isGone;
-            unanswered = groups;
+            this.groups = groups;
+            this.expectedDigest = expectedDigest;
+            unanswered = groups.length;
         }
 
         @Override
@@ -110,8 +116,17 @@ final class EraChecks {
         }
 
         void answerIfDone() {
-            if (unanswered == 0) {
-                port.answer(tag, areAllRead ? CommonResults.NULL : NOT_READ);
+            if (unanswered > 0) {
+                return;
+            }
+            if (!areAllRead) {
+                port.answer(tag, NOT_READ);
+            } else if (expectedDigest == null) {
+                port.answer(tag, CommonResults.NULL);
+            } else if (expectedDigest == EraRange.digestOf(eras.latestOf(groups))) {
+                port.answerWithoutEras(tag, CommonResults.NULL);
+            } else {
+                port.answer(tag, OTHER_ERAS);
             }
         }
     }

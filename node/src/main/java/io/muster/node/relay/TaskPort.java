@@ -149,6 +149,15 @@ final class TaskPort implements BatcherPort {
         answers.add(new Outcome(tag, result));
     }
 
+    /** For a call whose client knows them. */
+    void answerWithoutEras(long tag, byte[] result) {
+        PendingCall call = relay.pending.find(tag);
+        if (call != null) {
+            call.taskSlots = null;
+        }
+        answer(tag, result);
+    }
+
     @Override
     public void moveOn(long tag) {
         PendingCall call = relay.pending.find(tag);
