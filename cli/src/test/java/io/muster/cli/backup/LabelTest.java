@@ -30,7 +30,10 @@ class LabelTest {
         label.requireMayReplace(backupOfFormat(6), 6);
         label.requireMayReplace(backupOfFormat(7), 7);
 
-        Path old = backupOfFormat(6);
-        assertThatThrownBy(() -> label.requireMayReplace(old, 7)).hasMessageContaining("another release's backup");
+        for (int format : new int[] {6, 7}) {
+            Path old = backupOfFormat(format - 1);
+            assertThatThrownBy(() -> label.requireMayReplace(old, format))
+                    .hasMessageContaining("another release's backup");
+        }
     }
 }

@@ -93,7 +93,12 @@ class UnrulyClientsIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"HELLO, 5, upgrade the client", "HELLO, 8, upgrade the cluster", "PEER_HELLO, 15, the same release"})
+    @CsvSource({
+        "HELLO, 5, upgrade the client",
+        "HELLO, 8, upgrade the cluster",
+        "PEER_HELLO, 5, the same release",
+        "PEER_HELLO, 8, the same release"
+    })
     void otherVersionsAreToldWhatToUpgrade(String greeting, int version, String advice) throws IOException {
         ByteWriter hello = new ByteWriter();
         int begun = Frames.begin(hello, greeting.equals("HELLO") ? Frames.HELLO : Frames.PEER_HELLO);

@@ -5,13 +5,16 @@ import io.muster.node.env.NodeSettings;
 import java.io.File;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodModel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The two releases of a mixed cluster.
@@ -56,17 +59,18 @@ record Releases(Path previousCheckout, boolean isMixedAtOnce) {
     }
 
     private static byte[] withFrequentAudits(byte[] settings) {
+        ClassModel original = ClassFile.of().parse(settings);
+        Predicate<MethodModel> setsPace = method -> method.methodName().equalsString("auditMillis");
+        if (original.methods().stream().noneMatch(setsPace)) {
+            throw new IllegalStateException(SETTINGS + " has no auditMillis, so replicas would hardly be compared");
+        }
         return ClassFile.of()
-                .transformClass(
-                        ClassFile.of().parse(settings),
-                        ClassTransform.transformingMethods(
-                                method -> method.methodName().equalsString("auditMillis"), (method, element) -> {
-                                    if (element instanceof CodeModel) {
-                                        method.withCode(code ->
-                                                code.loadConstant(AUDIT_MILLIS).lreturn());
-                                    } else {
-                                        method.with(element);
-                                    }
-                                }));
+                .transformClass(original, ClassTransform.transformingMethods(setsPace, (method, element) -> {
+                    if (element instanceof CodeModel) {
+                        method.withCode(code -> code.loadConstant(AUDIT_MILLIS).lreturn());
+                    } else {
+                        method.with(element);
+                    }
+                }));
     }
 }
