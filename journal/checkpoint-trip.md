@@ -37,5 +37,30 @@ and the builds took turns on a machine of their own. Every total was exact. The 
 | p99, ms | 154, 115, 105 | 128, 88, 98 |
 | **p99 over the median** | 2.43, 2.00, 1.91 | 1.95, 1.60, 1.80 |
 
-So a checkpoint adds about 31 ms to a round where it added 42, and **the aim of 1.4 is missed**. The two rounds after it are no slower than others, so freeing the
-records below the new floors is not the cause. Python's workers were not timed.
+So in the two quieter pairs a checkpoint adds about 32 ms to a round where it added 42, and **the aim of 1.4 is missed**. Python's workers were not timed.
+
+## What is left
+
+A scratch build that checks nothing bounds what any check can gain. It took turns with the new build on a busier host, where median rounds took 67 to 87 ms.
+
+| Two runs each | No check | One trip |
+|---|---|---|
+| Median round with a checkpoint, over the median round | 1.43, 1.43 | 1.68, 1.67 |
+| p99 over the median | 1.95, 1.54 | 1.98, 2.13 |
+
+So even a free check would not reach 1.4. A round has two trips and the store is a third, in which 6,000 calls go to as many objects and nothing can be added up.
+The check still costs a quarter of a round, which is more than I had guessed. Each store waits for a read of every group that its run has used, and I suspect that those reads queue behind the stores.
+
+One flight recording of the nodes had 63 samples of Java code in a usual round, and 52 more in a round with a checkpoint. It does not show the kernel's share.
+
+| Of those 52 | Samples |
+|---|---|
+| Applying entries, on primaries and followers | 29 |
+| Within that, the joint records of crowds. This is probably the floors, which rise with each worker's next call. | 11 |
+| Within that, the checkpoint objects themselves | 3 |
+| Checking eras in the relays, of which the digest takes 4 | 10 |
+
+Garbage collection added 1.6 ms over three nodes. The two rounds after a checkpoint are about as fast as others. In most runs the first checkpoints that were
+measured were the slowest, by 20 ms or more, and those set the p99. Code that runs in one round of twenty may still be being compiled then, but that was not shown.
+
+The next things to try are to raise a crowd's floors in one step, to store without a record of the call, and to let a relay reuse one digest for all the checks that share its reads.
