@@ -42,6 +42,7 @@ bug whose cause teaches something.
 - [Chains: fewer round trips in a round](chains.md)
 - [Noticing that a group has gone back](eras.md)
 - [A named client holds no lease](no-named-leases.md)
+- [Checking eras in a checkpoint's own trip](checkpoint-trip.md)
 
 ## Tasks and training
 
@@ -177,6 +178,7 @@ bug whose cause teaches something.
 - [An independent check of the rules for named clients](checking-the-plain-rules.md)
 - [The full fault suite on the fixes of 0.6.0](fault-suite-on-0.6.0.md)
 - [The last checks of 0.6.0](last-checks-of-0.6.0.md)
+- [Checking the gate of version 7](checking-the-gate.md)
 
 ## The code and the manual
 

@@ -76,3 +76,6 @@ Each ran on 3 to 10 other timings, and copies with longer limits showed what hap
 | `DeadSourceStoriesTest.aJunctionSays…` | The others wait either 0.46 s (6 of 10) or 1.07 s, and the limit is 1 s. The longer wait was not traced, and may be a real delay. |
 | `CohortStoriesTest.aShortWaitLimitIsNotPutOff` | The answer comes after 14 to 20 ms, at the very limit of 20. |
 | `OfferedCallStoriesTest.aGroupThatCannotCommit…` | In 1 of 10, the waiting calls are served in another order than it expects. |
+
+A second reader checked the three tightened checks, in `LabelTest`, `UnrulyClientsIT` and `Releases`. Each keeps its earlier cases or replaces one by
+its nearest neighbours, and none lets through what failed before.
