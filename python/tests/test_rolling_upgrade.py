@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import uuid
 from pathlib import Path
 
 import pytest
@@ -107,3 +108,27 @@ def test_a_worker_of_another_release_makes_no_call_and_both_are_named(driver, wo
     releases = {"previous": "0.6.0", "current": muster.__version__}
     assert f"worker has release {releases[worker]} of Muster, and the driver {releases[driver]}" in failure
     assert calls_made == "0"
+
+
+HALF_DONE = """
+import os, sys, time, muster, muster.worker
+
+def made(size):
+    return bytes(size), muster.worker.client().counter("made").add()
+
+with muster.Run(sys.argv[1], workers=1, **({"reuse": True} if hasattr(muster, "__version__") else {})) as run:
+    print(run.client.map("run/states").size(), run.client.map("run/data").size())
+    print([run.executor.submit(made, size).result()[1] for size in (1, 400_000)], flush=True)
+    if sys.argv[2] == "dies":
+        waiting = [run.executor.submit(lambda _: time.sleep(600), bytes(300_000 + n)) for n in range(3)]
+        while not waiting[0].running():
+            time.sleep(0.01)
+        os.kill(os.getpid(), 9)
+"""
+
+
+@pytest.mark.usefixtures("run")
+def test_a_run_that_the_previous_release_left_half_done_is_cleared_and_its_calls_are_made_again():
+    name = uuid.uuid4().hex
+    assert start_python("previous", HALF_DONE, name, "dies").communicate(timeout=120)[0] == "0 0\n[1, 2]\n"
+    assert output_of(start_python("current", HALF_DONE, name, "ends")) == "0 0\n[3, 4]\n"

@@ -21,7 +21,7 @@ from conftest import eventually, fails_with, fill_quota, output_of, python
 
 import muster
 import muster.worker
-from muster._run import board, fleet, results, serving
+from muster._run import board, fleet, progress, results
 from muster._run.board import Board, patiently
 from muster._run.data import Store
 from muster._run.pickling import LARGE_BYTES
@@ -244,7 +244,7 @@ def test_a_call_that_kills_its_workers_fails_alone(name):
 
     with muster.Run(name, workers=1) as night:
         assert "10 workers died during a call of" in str(night.executor.submit(deadly).exception())
-        assert night.executor.submit(count, "deaths").result() == serving.MAX_ATTEMPTS + 1
+        assert night.executor.submit(count, "deaths").result() == progress.MAX_ATTEMPTS + 1
 
 
 DRIVER = """
@@ -354,8 +354,8 @@ def test_a_call_for_which_no_worker_has_time_fails(name):
 
     with muster.Run(name, workers=1, launch=launch) as night:
         night.client.map("run/durations").set(outlast_the_worker.__qualname__, 500.0)
-        assert f"{serving.MAX_ATTEMPTS} workers died" in str(night.executor.submit(outlast_the_worker).exception(200))
-        assert night.client.counter("slow").get() == serving.MAX_ATTEMPTS
+        assert f"{progress.MAX_ATTEMPTS} workers died" in str(night.executor.submit(outlast_the_worker).exception(200))
+        assert night.client.counter("slow").get() == progress.MAX_ATTEMPTS
 
 
 def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):

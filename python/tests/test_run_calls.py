@@ -3,6 +3,7 @@
 import dataclasses
 import enum
 import os
+import random
 import subprocess
 import sys
 import threading
@@ -314,6 +315,7 @@ def test_large_values_travel_after_the_main_thread_has_ended(name):
 
 def test_a_worker_whose_place_has_gone_to_another_begins_no_more_calls(name, monkeypatch):
     leases, ended, try_acquire = [], [], muster.Semaphore.try_acquire
+    monkeypatch.setattr(fleet, "_SECONDS_SURE_OF_PLACE", 0)  # No real lease ends as soon as this one does.
     monkeypatch.setattr(muster.Semaphore, "try_acquire", lambda own: leases.append(try_acquire(own)) or leases[-1])
     with muster.Run(name, 1, launch=lambda event: ended.append(muster.worker.handler({**event, "idle": 600}))) as night:
         night.executor.submit(int).result()
@@ -357,12 +359,34 @@ def test_no_run_token_is_quoted_from_a_failed_launch_call_or_task(night, name, m
         assert token[-64:-50] not in text
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("MUSTER_DRAWN_DRIVERS", "2"))))
-def test_a_drawn_program_sees_what_it_sees_with_a_process_pool_and_joblibs_own_backend(name, seed):
-    driver = os.path.join(os.path.dirname(__file__), "drawn_driver.py")
-    on_run, standard = (output_of(python(driver, seed, how)).splitlines() for how in (name, "standard"))
-    assert len(standard) == 30
+DRAWN_DRIVER = os.path.join(os.path.dirname(__file__), "drawn_driver.py")
+DRAWN_SEEDS = range(int(os.environ.get("MUSTER_DRAWN_DRIVERS", "2")))
+
+
+@pytest.mark.parametrize("seed", DRAWN_SEEDS)
+def test_a_drawn_program_sees_what_it_sees_with_a_process_pool_and_joblibs_own_backend(name, seed, tmp_path):
+    on_run, standard = (output_of(python(DRAWN_DRIVER, seed, how, tmp_path)).splitlines() for how in (name, "standard"))
+    assert len(standard) == 50
     assert on_run == standard
+
+
+@pytest.mark.parametrize("seed", DRAWN_SEEDS[::2])
+def test_and_so_it_does_while_its_workers_a_node_and_its_driver_are_killed(doomed_cluster, seed, tmp_path, monkeypatch):
+    monkeypatch.setenv("MUSTER_CLUSTER", ",".join(doomed_cluster.nodes))
+    standard, dice = output_of(python(DRAWN_DRIVER, seed, "standard", tmp_path)).splitlines(), random.Random(seed)
+    for last_line in dice.randrange(10, 25), len(standard):
+        nodes_line = last_line // 2 if last_line < len(standard) else None
+        with python(DRAWN_DRIVER, seed, "drawn", tmp_path, "killing") as driver:
+            try:
+                for number in range(last_line):
+                    assert driver.stdout.readline().rstrip() == standard[number]
+                    if number == nodes_line:
+                        doomed_cluster.signal(dice.choice(doomed_cluster.nodes))
+                if last_line == len(standard):
+                    assert driver.wait() == 0
+                time.sleep(dice.random() / 20)
+            finally:
+                driver.kill()
 
 
 def test_other_cloudpickles_of_a_class_mean_the_same_class(night):

@@ -14,24 +14,28 @@ from importlib.machinery import ModuleSpec
 from typing import Any, NamedTuple
 
 from .._errors import without_secrets
-from .._release import RELEASE
 from .._run_token import without_signatures
-from .board import Board, Call, Outcome, patiently, persistently
+from .batches import Batch, Outcome, verdict_key
+from .board import Board, patiently, persistently
 from .cache import Cache
 from .cancelling import RunCancelled
 from .code import Code, Imports, current_folders
 from .data import Store
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
-from .versions import ImportGuard, other_release_error, other_version_error, release_of
+from .versions import ImportGuard, other_version_error
 
 _LONGEST_TRACEBACK = 20_000
+#: Its key names only the release.
+_NO_CODE = Code({})
 
 
-class Answer(NamedTuple):
-    """An outcome that is yet to be stored."""
+class Made(NamedTuple):
+    """A call's result or exception, which is yet to be stored."""
 
-    made: Pickle
+    pickle: Pickle
     traceback: str | None
+    #: The modules that the worker had by then.
+    code: Code
 
 
 class Attempts:
@@ -50,77 +54,82 @@ class Attempts:
         #: The modules that it has refused to import. That may have left the packages that wanted them half imported.
         self._refused: dict[str, ModuleSpec] = earlier._refused if earlier else {}
         self._drivers_codes: dict[str, Code] = {}
-        self._stored_code = ""
+        self._stored_codes: set[str] = set()
+        #: A worker's code and a driver's, and the modules of which they have other versions.
+        self._compared: tuple[Code | None, Code | None, list[str]] = None, None, []
         self._inputs = Store(board, None, driver)
 
-    def is_outdated_for(self, call: Call) -> bool:
+    def is_outdated_for(self, batch: Batch) -> bool:
         """Whether earlier calls have left it with other versions of modules, which a new worker would be without."""
-        if names := self._other_versions(call):
+        if names := self._other_versions(batch, self._imports.look()):
             return self._first_modules.isdisjoint(names)
-        return not all(map(self._drivers_code(call).differs_from_file, self._refused.values()))
+        return not all(map(self._drivers_code(batch).differs_from_file, self._refused.values()))
 
-    def make(self, call: Call) -> Answer:
+    def make(self, batch: Batch, call: Parts) -> Made:
         """Nothing shows which of the imported modules a call has used, so all of them count."""
-        if (drivers := release_of(call.code)) != RELEASE:
-            return self.fail(other_release_error(RELEASE, drivers))
-        answer = self._call(call)
-        if names := self._other_versions(call):
-            return self.fail(other_version_error(names[0], self._drivers_code(call)))
-        return answer
+        made = self._call(batch, call)
+        if names := self._other_versions(batch, made.code):
+            return self.fail(other_version_error(names[0], self._drivers_code(batch)))
+        return made
 
-    def judge(self, outcome: Outcome) -> None:
-        """Tells the driver whether an earlier one's outcome was made with the modules that this worker would use."""
-        codes, key = self._board.codes(self.driver), outcome.verdict_key(self.driver)
-        is_wanted = outcome.driver < self.driver and patiently(codes.get, key) is None
-        if is_wanted and (packed := patiently(codes.get, outcome.code)):
+    def judge(self, code: str) -> None:
+        """Tells the driver whether an earlier worker's code is what this worker would use."""
+        codes, key = self._board.codes(self.driver), verdict_key(code, self.driver)
+        if patiently(codes.get, key) is None and (packed := patiently(codes.get, code)):
             patiently(codes.put_if_absent, key, Code.unpack(packed).is_on_workers_disk())
 
-    def fail(self, error: BaseException) -> Answer:
+    def fail(self, error: BaseException) -> Made:
         text = "".join(traceback.format_exception(type(error), error, error.__traceback__))
         sendable = without_secrets(text)[-_LONGEST_TRACEBACK:].encode(errors="backslashreplace").decode()
-        return Answer(self._pickle_failure(error), sendable)
+        return Made(self._pickle_failure(error), sendable, self._imports.look())
 
-    def store(self, call: Call, answer: Answer, state: int) -> None:
-        """Makes the answer the call's outcome, unless that has one already or is no longer wanted."""
-        try:
-            self._inputs.require_within_quota(answer.made.data)
-            patiently(self._store, call, answer, state)
-        except Exception as error:
-            if not answer.made.data:
-                raise
-            patiently(self._store, call, self.fail(error), state)
+    def store(self, batch: Batch, pickled: Parts, made: list[Made], state: Any, failure: str | None = None) -> Any:
+        """Makes this the batch's outcome, unless another worker's came first or none is wanted. Returns the state."""
+        data = made[-1].pickle.data if made else {}
+        self._inputs.require_within_quota(data)
+        for code in {each.code for each in made}:
+            if code.key not in self._stored_codes:
+                patiently(self._board.codes(self.driver).set, code.key, code.packed)
+                self._stored_codes.add(code.key)
+        return patiently(self._store, batch, pickled, failure, data, state)
+
+    def outcome(self, batch: Batch, pickled: Parts, failure: str | None = None, attempt: str = "") -> list[Any]:
+        return list(Outcome(pickled, failure, self.driver, batch.folder, attempt, _NO_CODE.key))
 
     def fetch(self, shared: Parts) -> Any:
         """For the call that is being made: a shared value that is not among its arguments, and is not cached."""
         return Loader(self._classes, self._inputs.read).load(shared)
 
-    def _other_versions(self, call: Call) -> list[str]:
-        return self._imports.look().other_versions(self._drivers_code(call))
+    def _other_versions(self, batch: Batch, own: Code) -> list[str]:
+        drivers = self._drivers_code(batch)
+        if self._compared[:2] != (own, drivers):
+            self._compared = own, drivers, own.other_versions(drivers)
+        return self._compared[2]
 
-    def _drivers_code(self, call: Call) -> Code:
-        if call.code not in self._drivers_codes:
-            packed = patiently(self._board.codes(self.driver).get, call.code)
+    def _drivers_code(self, batch: Batch) -> Code:
+        if batch.code not in self._drivers_codes:
+            packed = patiently(self._board.codes(self.driver).get, batch.code)
             if packed is None:  # The run has ended, so nobody wants the call.
                 return Code({})
-            self._drivers_codes[call.code] = Code.unpack(packed)
-        return self._drivers_codes[call.code]
+            self._drivers_codes[batch.code] = Code.unpack(packed)
+        return self._drivers_codes[batch.code]
 
-    def _call(self, call: Call) -> Answer:
-        self._inputs = Store(self._board, call.folder, self.driver)
+    def _call(self, batch: Batch, call: Parts) -> Made:
+        self._inputs = Store(self._board, batch.folder, self.driver)
         read_shared = partial(self._cache.read, self._inputs.read)
-        loader = Loader(self._classes, self._inputs.read, read_shared, call.tracking_ids)
-        drivers, began = self._drivers_code(call), time.time()
+        loader = Loader(self._classes, self._inputs.read, read_shared, batch.tracking_ids)
+        drivers, began = self._drivers_code(batch), time.time()
         try:
             try:
-                self._enter_folders(call.drivers_folders or self._first_folders)
+                self._enter_folders(batch.drivers_folders or self._first_folders)
                 with ImportGuard(drivers, self._refused):
-                    _, function, arguments, keywords = loader.load(call.pickled)
+                    function, arguments, keywords = loader.load(call)
                     self._imports.look(began)
                     result = ResultPickler(self._classes).pickle(function(*arguments, **keywords))
             finally:
-                self._imports.look(began)
+                code = self._imports.look(began)
             loader.require_no_lost_writes()
-            return Answer(result, None)
+            return Made(result, None, code)
         except (KeyboardInterrupt, RunCancelled):
             raise
         except BaseException as error:
@@ -151,27 +160,24 @@ class Attempts:
         stand_in = RuntimeError(f"the call raised an exception that cannot be pickled or is too large: {text}")
         return ResultPickler(self._classes).pickle(stand_in, without_signatures)
 
-    def _store(self, call: Call, answer: Answer, state: Any) -> None:
-        """Gives the answer's room back if it is refused, since other workers may be waiting for just that."""
-        code, attempt = self._imports.look(), uuid.uuid4().hex[:16]
-        if code.key != self._stored_code:
-            persistently(self._board.codes(self.driver).set, code.key, code.packed)
-            self._stored_code = code.key
-        store, states = Store(self._board, call.folder, self.driver, attempt), self._board.states(self.driver)
-        outcome = list(Outcome(answer.made.parts, answer.traceback, self.driver, call.folder, attempt, code.key))
+    def _store(self, batch: Batch, pickled: Parts, failure: str | None, data: dict[str, memoryview], state: Any) -> Any:
+        """Gives the data's room back if it is refused, since other workers may be waiting for just that."""
+        attempt = uuid.uuid4().hex[:16] if data else ""
+        store, states = Store(self._board, batch.folder, self.driver, attempt), self._board.states(self.driver)
+        outcome = self.outcome(batch, pickled, failure, attempt)
 
         def free_unless_stored() -> None:
-            if answer.made.data and patiently(states.get, call.key) != outcome:
-                store.free(answer.made.parts)
+            if data and patiently(states.get, batch.key) != outcome:
+                store.free(pickled)
 
         try:
-            for digest, data in answer.made.data.items():
-                store.write(digest, data)
-            while isinstance(state, int):
-                if persistently(states.compare_and_set, call.key, state, outcome):
-                    return
-                state = persistently(states.get, call.key)
+            for digest, part in data.items():
+                store.write(digest, part)
+            while not persistently(states.compare_and_set, batch.key, state, outcome):
+                if not isinstance(state := persistently(states.get, batch.key), int):
+                    free_unless_stored()
+                    return state
         except Exception:
             free_unless_stored()
             raise
-        free_unless_stored()
+        return outcome

@@ -7,7 +7,7 @@ import math
 import time
 from concurrent.futures import BrokenExecutor
 from random import SystemRandom
-from typing import Any, Callable, NamedTuple, TypeVar
+from typing import Any, Callable, TypeVar
 
 from .._client import Client
 from .._errors import DidNotHappenError, MusterError, Status
@@ -15,9 +15,6 @@ from .._handle import Blocking
 from .._objects import Map, Queue, Semaphore, Value
 
 T = TypeVar("T")
-
-#: A call's state is how many attempts at it have begun, and then its `Outcome`. It has none once nobody wants it.
-NOT_BEGUN = 0
 
 #: Drivers are numbered. One that ends the run skips to the next multiple of this, and so begins a generation.
 _DRIVERS_IN_GENERATION = 1_000_000
@@ -27,37 +24,6 @@ _SECONDS_FOR_ROOM = 180.0
 _FIRST_PAUSE_SECONDS = 0.1
 _LONGEST_PAUSE_SECONDS = 2.0
 _SLOTS = 1 << 20
-
-
-class Call(NamedTuple):
-    key: str
-    #: Calls of one function are expected to take about as long as each other.
-    function: str
-    pickled: list[Any]
-    #: Where its large data is, and its result's is to go, if not in the cluster.
-    folder: str | None
-    #: The driver's current folder and `sys.path`, if they have changed since it opened the run.
-    drivers_folders: list[bytes]
-    #: cloudpickle's ids of its classes, by their names.
-    tracking_ids: dict[str, str]
-    #: The key, among the run's codes, of the program's modules as the driver had them when it submitted the call.
-    code: str
-
-
-class Outcome(NamedTuple):
-    #: The result, or the exception if there is a traceback.
-    pickled: list[Any]
-    traceback: str | None
-    #: The outcomes that 0.5.0 stored lack the rest.
-    driver: int = 0
-    folder: str | None = None
-    attempt: str = ""
-    #: The key, among the run's codes, of the modules that its worker had imported.
-    code: str = ""
-
-    def verdict_key(self, driver: int) -> str:
-        """Where, among the run's codes, a worker of a later driver says whether it has the same modules."""
-        return f"{self.code}/{driver}"
 
 
 def last_of_generation(driver: int) -> int:
@@ -92,6 +58,10 @@ class Board:
     def finished(self, driver: int) -> Queue[Blocking]:
         return self._patient.queue(f"run/finished/{driver}")
 
+    def handed_back(self, driver: int) -> Map[Blocking]:
+        """The batches from which calls have been handed back, until the driver has put those first."""
+        return self._patient.map(f"run/handed-back/{driver}")
+
     def states(self, driver: int) -> Map[Blocking]:
         return self._of_generation("run/states", driver)
 
@@ -125,7 +95,8 @@ class Board:
         """Deletes nothing that this driver or a later one needs, so it does no harm however late it comes."""
         ended = driver - _DRIVERS_IN_GENERATION
         results = (self.states(ended), self.codes(ended)) if ended >= 0 else ()
-        for handle in (self.calls(previous), self.finished(previous), self.durations, self.launches, *results):
+        previous_drivers = self.calls(previous), self.finished(previous), self.handed_back(previous)
+        for handle in (*previous_drivers, self.durations, self.launches, *results):
             patiently(handle.delete)
 
     def places(self, workers: int) -> Semaphore[Blocking]:

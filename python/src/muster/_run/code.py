@@ -10,9 +10,11 @@ import sys
 import uuid
 import zlib
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec, PathFinder
-from typing import NamedTuple
+from operator import is_
+from types import ModuleType
+from typing import Any, NamedTuple
 
 from .._import_witness import digest_on_disk, digest_when_loaded, installation_of, is_standard, spec_of, witnessed
 from .._release import RELEASE
@@ -88,13 +90,35 @@ class Code:
         ]
 
 
+class _Traces:
+    """What replacing, reloading or rerunning a module would change. Comparing runs no Python code for each one."""
+
+    def __init__(self, specs: list[ModuleSpec] | None) -> None:
+        """Without specs it matches nothing. Traces must be taken before the look that they stand for."""
+        self._is_taken = specs is not None
+        places: list[tuple[dict[str, Any], str]] = []
+        for spec in specs or ():
+            if _package(spec) == "muster":  # Nobody reloads those.
+                continue
+            places += (sys.modules, spec.name), (witnessed, spec.name)
+            if issubclass(
+                type(module := sys.modules.get(spec.name)), ModuleType
+            ):  # Plain access would load a lazy one.
+                places.append((object.__getattribute__(module, "__dict__"), "__spec__"))
+        self._tables, self._keys = [table for table, _ in places], [key for _, key in places]
+        self._values = list(map(dict.get, self._tables, self._keys))
+
+    def are_unchanged(self) -> bool:
+        return self._is_taken and all(map(is_, map(dict.get, self._tables, self._keys), self._values))
+
+
 class Imports:
     """Leaves out Python's own modules."""
 
     def __init__(self, with_installed: bool) -> None:
         self._with_installed = with_installed
-        #: How many modules there were, and the specs of the program's own. Threads replace all three at once.
-        self._latest: tuple[Code, int, list[ModuleSpec]] = Code({}), 0, []
+        #: How many modules there were, and the specs of the program's own. Threads replace all of it at once.
+        self._latest: tuple[Code, int, list[ModuleSpec], _Traces] = Code({}), 0, [], _Traces(None)
         self.look()
 
     def look(self, imported_since: float = math.inf) -> Code:
@@ -110,9 +134,14 @@ class Imports:
         return Code({**code.modules, **patched}) if patched else code
 
     def _look_at_imports(self, imported_since: float) -> Code:
-        code, count, own = self._latest
-        if len(sys.modules) + len(_done_without) == count and all(_is_as_noted(spec, code) for spec in own):
-            return code
+        code, count, own, traces = self._latest
+        if len(sys.modules) + len(_done_without) == count:
+            if traces.are_unchanged():
+                return code
+            traces = _Traces(own)
+            if all(_is_as_noted(spec, code) for spec in own):
+                self._latest = code, count, own, traces
+                return code
         names = list(sys.modules)
         specs = [spec for spec in map(_spec_if_imported, names) if spec and not is_standard(spec)]
         own = [spec for spec in specs if not installation_of(spec)]
@@ -123,7 +152,7 @@ class Imports:
             if (digest := _as_imported(spec, imported_since))
         }
         code = Code({**modules, **_done_without} if self._with_installed else modules)
-        self._latest = code, len(names) + len(_done_without), own
+        self._latest = code, len(names) + len(_done_without), own, _Traces(None)
         return code
 
 
@@ -134,9 +163,14 @@ def note_done_without(spec: ModuleSpec) -> None:
 def current_folders() -> list[bytes]:
     """The current folder, and then those in which modules are looked for."""
     try:
-        return [os.fsencode(folder) for folder in (os.getcwd(), *sys.path)]
+        return _encoded(os.getcwd(), *sys.path)
     except FileNotFoundError:  # The current folder has been deleted.
         return []
+
+
+@lru_cache(maxsize=1)
+def _encoded(*folders: str) -> list[bytes]:
+    return [os.fsencode(folder) for folder in folders]
 
 
 def _is_as_noted(spec: ModuleSpec, code: Code) -> bool:

@@ -14,7 +14,7 @@ from .pickling import Parts, digest_of
 from .threads import map_on_threads
 
 _PART_BYTES = 2 << 20
-_PARTS_AT_ONCE = 4
+_PARTS_AT_ONCE = 8
 _SMALLEST_QUOTA_BYTES = 1 << 20
 
 

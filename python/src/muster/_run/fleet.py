@@ -18,6 +18,7 @@ from typing import Callable
 
 from .._errors import MusterError, Status, without_secrets
 from .board import Board, patiently
+from .cores import own_cores
 
 #: What a worker is told. As a variable of its environment, a key is in capitals after `MUSTER_`.
 Event = dict[str, str]
@@ -27,6 +28,8 @@ _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS
 CANNOT_JOIN = 78
 _MOST_FAILURES_IN_A_ROW = 8
 _SECONDS_TO_COME = 30
+#: Far less than a lease lasts.
+_SECONDS_SURE_OF_PLACE = 1.0
 _FIRST_PAUSE_SECONDS = 0.1
 #: For a local worker's call to run its `finally` blocks.
 SECONDS_TO_UNWIND = 1.0
@@ -73,7 +76,7 @@ class LocalFleet:
 
     def __init__(self, workers: int, event: Callable[[], Event]) -> None:
         self._event = event
-        self.cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+        self.cores = own_cores()
         self._environment = {
             **dict.fromkeys(_THREAD_VARIABLES, str(max(1, self.cores // max(1, workers)))),
             **os.environ,
@@ -113,11 +116,16 @@ class Place:
 
     def __init__(self, board: Board, workers: int, ticket: str) -> None:
         self._places = board.places(workers)
+        self._asked_at = time.time()
         self.lease = patiently(self._places.try_acquire)
         patiently(board.arrivals.add)
         patiently(board.launches.remove, ticket)
 
     def keep(self) -> bool:
+        """Only the wall clock may show that a process was frozen."""
+        if self.lease is not None and 0 <= time.time() - self._asked_at < _SECONDS_SURE_OF_PLACE:
+            return True
+        self._asked_at = time.time()
         try:
             if self.lease is not None and patiently(self._places.renew, self.lease):
                 return True

@@ -1,17 +1,15 @@
-"""Lets calls into the cluster only while they leave room to be made. The others wait in the driver, in their order."""
+"""Lets batches into the cluster only while they leave room to be made."""
 
 from __future__ import annotations
 
 import logging
 import math
-import threading
 import time
-from collections import Counter, OrderedDict
+from collections import Counter
 from typing import Callable, NamedTuple
 
 from .board import Board, patiently, quota_of, usage_of
 from .data import Inputs
-from .threads import Threads
 
 _QUEUED_BYTES = 32 << 20
 #: Shares of the room. Calls may queue up to the first. The second leaves room for results as large as the arguments.
@@ -20,14 +18,13 @@ _SHARE_TO_KEEP_WORKERS_BUSY = 3 / 8
 #: Calls that do not end may be waiting for the next, as the parties of a barrier do.
 _SHARE_WHEN_STALLED = 15 / 16
 _STALLED_SECONDS = 10.0
-_LOOK_EVERY_SECONDS = 0.05
 _QUOTA_LIFE_SECONDS = 1.0
 _REFUSAL_LIFE_SECONDS = 60.0
 _LEAST_ROOM_IN_CLUSTER = 16 << 20
 
 
 class Load(NamedTuple):
-    """The bytes that a call takes in the cluster."""
+    """The bytes that a batch takes in the cluster."""
 
     own: int
     #: By digest, since other calls may have the same.
@@ -35,15 +32,12 @@ class Load(NamedTuple):
 
 
 class Intake:
-    def __init__(
-        self, board: Board, inputs: Inputs, is_taken: Callable[[str], bool], kept_bytes: Callable[[], int]
-    ) -> None:
+    """The ledger's lock guards `admit` and `leave`. The other methods call the cluster, and must not hold it."""
+
+    def __init__(self, board: Board, inputs: Inputs, kept_bytes: Callable[[], int]) -> None:
         self._board = board
         self._inputs = inputs
-        self._is_taken = is_taken
         self._kept_bytes = kept_bytes
-        self._changed = threading.Condition()
-        self._waiting: OrderedDict[str, tuple[Load, Callable[[], object]]] = OrderedDict()
         self._admitted: dict[str, Load] = {}
         self._users: Counter[str] = Counter()
         self._own_bytes = self._argument_bytes = self._others_bytes = 0
@@ -52,7 +46,6 @@ class Intake:
         self._quota, self._quota_read_at = math.inf, -math.inf
         self._clusters_room, self._refused_at = math.inf, -math.inf
         self._refusals = patiently(board.refusals.add)  # A full cluster counts, but creates no counter.
-        self._sender = Threads("muster-calls")
 
     def room(self) -> float:
         """What shared values and the program's own objects leave of the quota, for calls and kept results."""
@@ -66,38 +59,38 @@ class Intake:
         shared = 0 if self._inputs.store.folder else self._inputs.stored_bytes - self._argument_bytes
         return max(0, min(self._clusters_room, self._quota - max(0, shared, self._others_bytes)))
 
-    def admit_at_once(self, key: str, load: Load) -> bool:
-        room = self.room()
-        with self._changed:
-            return not self._waiting and self._admit(key, load, min(_QUEUED_BYTES, room * _SHARE_TO_QUEUE))
+    def limit_to_queue(self) -> float:
+        return min(_QUEUED_BYTES, self.room() * _SHARE_TO_QUEUE)
 
-    def admit_later(
-        self, key: str, load: Load, send: Callable[[], object], fail: Callable[[Exception], object]
-    ) -> None:
-        with self._changed:
-            self._waiting[key] = load, send
-        self._sender.run(self._send_first, fail)
+    def limit_for_idle_workers(self) -> float:
+        stalled_for = time.monotonic() - self._moved_at
+        if stalled_for > 6 * _STALLED_SECONDS and math.isfinite(self._quota) and not self._has_warned:
+            self._has_warned = True
+            logging.getLogger("muster").warning("The quota has room for only %d calls at once", len(self._admitted))
+        return self.room() * (_SHARE_WHEN_STALLED if stalled_for > _STALLED_SECONDS else _SHARE_TO_KEEP_WORKERS_BUSY)
 
-    def withdraw(self, key: str) -> bool:
-        """Says whether the call was still waiting."""
-        with self._changed:
-            return self._waiting.pop(key, None) is not None
-
-    def withdraw_all(self) -> None:
-        with self._changed:
-            self._waiting.clear()
+    def admit(self, key: str, load: Load, limit: float) -> bool:
+        """Arguments that it has in common with admitted calls count as shared, so that they hold none of them up."""
+        added = sum(-size if digest in self._users else size for digest, size in load.arguments.items())
+        if not self._admitted:
+            self._moved_at = time.monotonic()
+        elif self._own_bytes + self._argument_bytes + load.own + added > limit:
+            return False
+        self._admitted[key] = load
+        self._own_bytes += load.own
+        self._argument_bytes += sum(size for digest, size in load.arguments.items() if digest not in self._users)
+        self._users.update(load.arguments.keys())
+        return True
 
     def leave(self, key: str) -> None:
-        with self._changed:
-            load = self._admitted.pop(key, Load(0, {}))
-            self._own_bytes -= load.own
-            for digest, size in load.arguments.items():
-                self._users[digest] -= 1
-                if not self._users[digest]:
-                    del self._users[digest]
-                    self._argument_bytes -= size
-            self._moved_at = time.monotonic()
-            self._changed.notify()
+        load = self._admitted.pop(key, Load(0, {}))
+        self._own_bytes -= load.own
+        for digest, size in load.arguments.items():
+            self._users[digest] -= 1
+            if not self._users[digest]:
+                del self._users[digest]
+                self._argument_bytes -= size
+        self._moved_at = time.monotonic()
 
     def _taken_bytes(self) -> int:
         return self._own_bytes + self._argument_bytes + self._kept_bytes()
@@ -110,46 +103,3 @@ class Intake:
                 self._clusters_room = max(_LEAST_ROOM_IN_CLUSTER, self._taken_bytes())
         elif time.monotonic() > self._refused_at + _REFUSAL_LIFE_SECONDS:
             self._clusters_room = math.inf
-
-    def _send_first(self, fail: Callable[[Exception], object]) -> None:
-        try:
-            while self._waiting:
-                if send := self._admit_first(self._limit()):
-                    send()
-                    return
-        except Exception as error:
-            fail(error)
-
-    def _admit_first(self, limit: float) -> Callable[[], object] | None:
-        with self._changed:
-            if self._waiting:
-                key, (load, send) = next(iter(self._waiting.items()))
-                if self._admit(key, load, limit):
-                    del self._waiting[key]
-                    return send
-                self._changed.wait(_LOOK_EVERY_SECONDS)
-            return None
-
-    def _limit(self) -> float:
-        with self._changed:
-            latest = next(reversed(self._admitted), None)
-        if latest is not None and not self._is_taken(latest):
-            return min(_QUEUED_BYTES, self.room() * _SHARE_TO_QUEUE)
-        stalled_for = time.monotonic() - self._moved_at
-        if stalled_for > 6 * _STALLED_SECONDS and math.isfinite(self._quota) and not self._has_warned:
-            self._has_warned = True
-            logging.getLogger("muster").warning("The quota has room for only %d calls at once", len(self._admitted))
-        return self.room() * (_SHARE_WHEN_STALLED if stalled_for > _STALLED_SECONDS else _SHARE_TO_KEEP_WORKERS_BUSY)
-
-    def _admit(self, key: str, load: Load, limit: float) -> bool:
-        """Arguments that it has in common with admitted calls count as shared, so that they hold none of them up."""
-        added = sum(-size if digest in self._users else size for digest, size in load.arguments.items())
-        if not self._admitted:
-            self._moved_at = time.monotonic()
-        elif self._own_bytes + self._argument_bytes + load.own + added > limit:
-            return False
-        self._admitted[key] = load
-        self._own_bytes += load.own
-        self._argument_bytes += sum(size for digest, size in load.arguments.items() if digest not in self._users)
-        self._users.update(load.arguments.keys())
-        return True

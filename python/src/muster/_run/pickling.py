@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from contextvars import ContextVar
+from types import FunctionType
 from typing import Any, Callable, Literal, NamedTuple, TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -112,10 +113,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._stream, self._buffers, self._made = io.BytesIO(), buffers, Pickle([], {}, [], [], {})
         super().__init__(self._stream, protocol=5, buffer_callback=keeps_inside)
 
-    def pickle(self, value: object, edit: Callable[[bytes], bytes] = bytes) -> Pickle:
+    def pickle(self, value: object, edit: Callable[[bytes], bytes] = bytes, large_bytes: int = LARGE_BYTES) -> Pickle:
         self.dump(value)
         for data in (memoryview(edit(self._stream.getvalue())), *self._buffers):
-            if data.nbytes < LARGE_BYTES:
+            if data.nbytes < large_bytes:
                 self._made.parts.append(bytes(data))
             else:
                 digest = digest_of(data)
@@ -138,6 +139,8 @@ class ResultPickler(_Pickler):
 
 class SharedPickler(_Pickler):
     def reducer_override(self, value: Any) -> Any:
+        if type(value) is FunctionType and value.__module__ == cloudpickle.Pickler.__module__:
+            return NotImplemented  # Each function that goes by value needs several of these, which go by name.
         if type(value) is Shared:
             self._made.needs.extend(value.needs)
         elif type(value) is TypeVar:

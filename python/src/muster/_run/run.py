@@ -20,6 +20,7 @@ from .._namespaces import Namespace
 from .._objects import Counter
 from .board import Board, last_of_generation, patiently
 from .cancelling import GONE
+from .cores import own_cores
 from .data import Inputs, Store, clear_before
 from .executor import Executor
 from .fleet import Event, LaunchedFleet, LocalFleet
@@ -28,6 +29,8 @@ from .storage import delete_folder, folder_in
 
 _WEEK_SECONDS = 7 * 24 * 3600
 _TENDING_SECONDS = 0.05
+#: A shorter shared value adds no more to a call than the call's other parts do.
+_SHARED_APART_BYTES = 512
 
 
 class Run:
@@ -48,16 +51,17 @@ class Run:
         """Creates the run, or takes it over from an earlier driver.
 
         Args:
-            workers: How many work at once. Default: one for each core. With 0, start them yourself.
+            workers: How many work at once. Default: one for each core of this process. With 0, start them yourself.
             launch: Starts one worker elsewhere, by having `muster.worker.handler` called with its argument, which
                 is a dict of strings. Default: workers are processes of this machine.
-            storage: An fsspec URL that all workers can reach, for large data. Default: it is kept in the cluster.
+            storage: An fsspec URL that all workers can reach, for large data. Default: `MUSTER_STORAGE`, and
+                without that the data is kept in the cluster.
             reuse: Whether a call may get the result of an equal one that an earlier driver made before it failed.
                 Nobody checks the files that such a call has read. Forests carry on either way.
             ttl: For how many seconds the namespace is kept from now on, or None for ever.
             cluster: As for `Client`, like any further settings.
         """
-        self.workers = (os.cpu_count() or 1) if workers is None else workers
+        self.workers = own_cores() if workers is None else workers
         if not isinstance(self.workers, int) or self.workers < (1 if launch else 0):
             raise ValueError(f"a run cannot have {workers!r} workers")
         if launch is not None and not callable(launch):
@@ -68,12 +72,13 @@ class Run:
             self.namespace = _create_or_reopen(opener, name, ttl)
         #: A client in the run's namespace. Names that begin with "run/" are the run's own.
         self.client = Client(cluster, namespace=self.namespace, **settings)
+        storage = (os.environ.get("MUSTER_STORAGE") or None) if storage is None else storage
         self._folder = None if storage is None else folder_in(os.fspath(storage), self.namespace)
         self._board = Board(self.client)
         self._driver = patiently(self._board.drivers.add)
         self._clear_before(self._driver, self._driver - 1)
         self._inputs = Inputs(Store(self._board, self._folder, self._driver))
-        self.executor = Executor(self._board, self._inputs, self._driver, has_local_workers=launch is None, reuse=reuse)
+        self.executor = Executor(self._board, self._inputs, self._driver, self.workers, launch is None, reuse)
         self._event = partial(_event_for, self.client, self.namespace)
 
         def own_event() -> Event:
@@ -101,7 +106,7 @@ class Run:
 
     def share(self, value: object) -> Shared:
         """Stores a large value once. Pass the result to calls in its place; a worker fetches it only once."""
-        made = SharedPickler().pickle(value)
+        made = SharedPickler().pickle(value, large_bytes=_SHARED_APART_BYTES)
         self._inputs.store.require_within_quota(made.data)
         shared = Shared(made.parts, made.classes)
         shared.needs = [*made.data, *made.needs]

@@ -5,23 +5,25 @@ from __future__ import annotations
 import logging
 import math
 import time
-from concurrent.futures import BrokenExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from typing import Callable
 
 from .._errors import MusterError, Status
 from .._leased import Delivery
-from .attempts import Answer, Attempts
-from .board import Board, Call, Outcome, patiently
+from .attempts import Attempts, Made
+from .batches import Batch
+from .board import Board, patiently
 from .cancelling import GONE, RunCancelled, interrupted_by_cancelling
-
-MAX_ATTEMPTS = 10
+from .pickling import Parts
+from .progress import Progress
+from .threads import Threads
 
 #: A call may take this much longer than any of its function has so far.
 MARGIN = 1.25
 _SECONDS_TO_LEAVE = 0.5
 _LONGEST_WAIT_SECONDS = 5.0
+_DURATION_LIFE_SECONDS = 1.0
 
 #: A new driver has deleted the queue, this worker was thought dead, or the cluster was away.
 _PASSING = (Status.DELETED, Status.LEASE_LOST, Status.NO_ANSWER, Status.EXPIRED)
@@ -52,6 +54,12 @@ class Worker:
         self._only_driver = only_driver
         self._end = time.monotonic() + seconds - _SECONDS_TO_LEAVE
         self._calls_made = 0
+        self._closer = Threads("muster-notices")
+        self._lack_of_room: MusterError | None = None
+        #: By function, the most seconds that a call has taken, and when that was read.
+        self._durations: dict[str, tuple[float, float]] = {}
+        #: Whether a call of the present batch has asked for the client.
+        self.has_lent_client = False
         #: Whether someone would start another in its place. A driver replaces only the workers that it has started.
         self.is_replaceable = only_driver is not None
         self.has_made_way = False
@@ -63,7 +71,28 @@ class Worker:
         """Returns how many calls it made, once it is idle, short of time or not needed, or its run is cancelled."""
         with suppress(RunCancelled), interrupted_by_cancelling(self.board, self._only_driver):
             self._make_calls(idle_seconds, has_place)
+            self._closer.join()
         return self._calls_made
+
+    def makes_way_for_new_worker(self, batch: Batch) -> bool:
+        self.has_made_way = self.is_replaceable and self._calls_made > 0 and self.attempts.is_outdated_for(batch)
+        return self.has_made_way
+
+    def make(self, batch: Batch, call: Parts) -> Made:
+        self._calls_made += 1
+        outer = _calling.set(self)
+        busy.append(self)
+        try:
+            return self.attempts.make(batch, call)
+        finally:
+            busy.remove(self)
+            _calling.reset(outer)
+
+    def note_duration(self, function: str, seconds: float) -> None:
+        longest, read_at = self._durations.get(function, (math.inf, 0.0))
+        if seconds > longest:
+            self.board.asking_for_room(self.board.durations.merge, function, seconds, "max")
+            self._durations[function] = seconds, read_at
 
     def _make_calls(self, idle_seconds: float, has_place: Callable[[], bool]) -> None:
         while self.seconds_left() > 0:
@@ -71,13 +100,12 @@ class Worker:
                 if not self._follow_driver():
                     return
                 while delivery := self._receive(idle_seconds):
-                    call = Call(*delivery.value)
-                    if self._makes_way_for_new_worker(call) or not (self._has_time_for(call) and has_place()):
-                        with suppress(MusterError):  # Closing its client gives the call back too.
+                    batch = Batch(*delivery.value)
+                    if self.makes_way_for_new_worker(batch) or not (self._has_time_for(batch) and has_place()):
+                        with suppress(MusterError):  # Closing its client gives the batch back too.
                             self.board.calls(self.attempts.driver).release(delivery.lease or 0)
                         return
-                    with delivery:
-                        self._attempt(call)
+                    self._attempt(batch, delivery)
                 return
             except MusterError as error:
                 if error.status in GONE and self._calls_made:
@@ -101,6 +129,8 @@ class Worker:
 
         end = min(self._end, time.monotonic() + idle_seconds)
         while self.seconds_left() > 0:
+            if self._lack_of_room is not None:
+                raise self._lack_of_room
             delivery = self.board.asking_for_room(receive)
             if delivery.lease is not None:
                 return delivery
@@ -109,47 +139,38 @@ class Worker:
                 break
         return None
 
-    def _makes_way_for_new_worker(self, call: Call) -> bool:
-        self.has_made_way = self.is_replaceable and self._calls_made > 0 and self.attempts.is_outdated_for(call)
-        return self.has_made_way
-
-    def _has_time_for(self, call: Call) -> bool:
+    def _has_time_for(self, batch: Batch) -> bool:
         if math.isinf(self._end):
             return True
-        longest: float = patiently(self.board.durations.get, call.function) or 0.0
+        longest, read_at = self._durations.get(batch.function, (0.0, -math.inf))
+        if time.monotonic() > read_at + _DURATION_LIFE_SECONDS:
+            longest = patiently(self.board.durations.get, batch.function) or 0.0
+            self._durations[batch.function] = longest, time.monotonic()
         if self._calls_made:
             return self.seconds_left() > longest * MARGIN
         # No worker will have more time than a new one, and a call that outlasted one says little about the next.
         if longest > self.seconds_left():
-            patiently(self.board.durations.remove, call.function)
+            patiently(self.board.durations.remove, batch.function)
+            self._durations[batch.function] = 0.0, -math.inf
         return True
 
-    def _attempt(self, call: Call) -> None:
-        driver = self.attempts.driver
-        states = self.board.states(driver)
-        state = patiently(states.get, call.key)
-        while isinstance(state, int) and not patiently(states.compare_and_set, call.key, state, state + 1):
-            state = patiently(states.get, call.key)
-        if isinstance(state, int):
-            start = time.monotonic()
-            answer = self._run(call) if state < MAX_ATTEMPTS else self.attempts.fail(_too_many_attempts(call))
-            self.attempts.store(call, answer, state + 1)
-            if not math.isinf(self._end):
-                self.board.asking_for_room(self.board.durations.merge, call.function, time.monotonic() - start, "max")
-        elif state is not None:
-            self.attempts.judge(Outcome(*state))
-        self.board.asking_for_room(self.board.finished(driver).put, call.key)
+    def _attempt(self, batch: Batch, delivery: Delivery) -> None:
+        """It tells the driver of one batch while it gets the next, but no call begins until that has been done."""
+        with ExitStack() as holding:
+            holding.enter_context(delivery)
+            self.has_lent_client = False
+            progress = Progress(self, batch)
+            is_taken = progress.take()
+            self._closer.join()
+            if is_taken:
+                progress.answer()
+            self._closer.run(self._close, progress, holding.pop_all())
+        progress.await_driver()
 
-    def _run(self, call: Call) -> Answer:
-        self._calls_made += 1
-        outer = _calling.set(self)
-        busy.append(self)
+    def _close(self, progress: Progress, holding: ExitStack) -> None:
         try:
-            return self.attempts.make(call)
-        finally:
-            busy.remove(self)
-            _calling.reset(outer)
-
-
-def _too_many_attempts(call: Call) -> BrokenExecutor:
-    return BrokenExecutor(f"{MAX_ATTEMPTS} workers died during a call of {call.function}, or were paused or cut off")
+            with holding:
+                progress.notify()
+        except MusterError as error:  # The main thread meets any other trouble by itself.
+            if error.status is Status.FULL:
+                self._lack_of_room = error

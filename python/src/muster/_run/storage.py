@@ -19,7 +19,8 @@ def folder_in(url: str, namespace: Namespace) -> str:
 
 def write(folder: str, name: str, data: memoryview) -> None:
     files, path = _locate(folder)
-    files.makedirs(path, exist_ok=True)
+    if not _has_buckets(files):
+        files.makedirs(path, exist_ok=True)
     with files.open(f"{path}/{name}", "wb") as file:
         file.write(data)
     if _is_local(files):
@@ -52,6 +53,13 @@ def _locate(folder: str) -> tuple[Any, str]:
     files, path = fsspec.url_to_fs(url)
     files.invalidate_cache()  # Other processes write there too.
     return files, f"{path.rstrip('/')}/{name}" if path else name
+
+
+def _has_buckets(files: Any) -> bool:
+    """Such a store needs no folders, and would make the bucket instead. Its driver splits that off each path."""
+    while "fs" in vars(files):  # A link of a chain.
+        files = files.fs
+    return hasattr(files, "split_path")
 
 
 def _is_local(files: Any) -> bool:

@@ -50,7 +50,9 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
 
 def client() -> Client:
     """For a function that a worker is running: a client in its run's namespace, which it must not close."""
-    return current_worker().board.client
+    worker = current_worker()
+    worker.has_lent_client = True
+    return worker.board.client
 
 
 def seconds_left() -> float:
