@@ -25,8 +25,6 @@ _BATCHES_AT_ONCE = 128
 _LEAST_WIDTH = 8
 #: Enough that the workers need not wait for the driver to learn that they have finished.
 _BATCHES_FOR_EACH_WORKER = 4
-_CALLS_BETWEEN_PAUSES = 16
-_PAUSE_SECONDS = 1e-5
 _LOOK_EVERY_SECONDS = 0.05
 
 
@@ -107,8 +105,6 @@ class Dispatch:
             self._backlog.add([call])
             if self._is_idle:
                 self._wake()
-        if call.number % _CALLS_BETWEEN_PAUSES == 0:
-            time.sleep(_PAUSE_SECONDS)  # Or a loop of submissions would keep the GIL from the run's own threads.
 
     def fail(self, call: Call, error: BaseException) -> None:
         """For a call whose submission has raised."""

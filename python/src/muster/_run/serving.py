@@ -5,7 +5,7 @@ from __future__ import annotations
 import logging
 import math
 import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from contextvars import ContextVar
 from typing import Callable
 
@@ -17,7 +17,6 @@ from .board import Board, patiently
 from .cancelling import GONE, RunCancelled, interrupted_by_cancelling
 from .pickling import Parts
 from .progress import Progress
-from .threads import Threads
 
 #: A call may take this much longer than any of its function has so far.
 MARGIN = 1.25
@@ -54,8 +53,6 @@ class Worker:
         self._only_driver = only_driver
         self._end = time.monotonic() + seconds - _SECONDS_TO_LEAVE
         self._calls_made = 0
-        self._closer = Threads("muster-notices")
-        self._lack_of_room: MusterError | None = None
         #: By function, the most seconds that a call has taken, and when that was read.
         self._durations: dict[str, tuple[float, float]] = {}
         #: Whether a call of the present batch has asked for the client.
@@ -71,7 +68,6 @@ class Worker:
         """Returns how many calls it made, once it is idle, short of time or not needed, or its run is cancelled."""
         with suppress(RunCancelled), interrupted_by_cancelling(self.board, self._only_driver):
             self._make_calls(idle_seconds, has_place)
-            self._closer.join()
         return self._calls_made
 
     def makes_way_for_new_worker(self, batch: Batch) -> bool:
@@ -129,8 +125,6 @@ class Worker:
 
         end = min(self._end, time.monotonic() + idle_seconds)
         while self.seconds_left() > 0:
-            if self._lack_of_room is not None:
-                raise self._lack_of_room
             delivery = self.board.asking_for_room(receive)
             if delivery.lease is not None:
                 return delivery
@@ -155,22 +149,10 @@ class Worker:
         return True
 
     def _attempt(self, batch: Batch, delivery: Delivery) -> None:
-        """It tells the driver of one batch while it gets the next, but no call begins until that has been done."""
-        with ExitStack() as holding:
-            holding.enter_context(delivery)
+        with delivery:
             self.has_lent_client = False
             progress = Progress(self, batch)
-            is_taken = progress.take()
-            self._closer.join()
-            if is_taken:
+            if progress.take():
                 progress.answer()
-            self._closer.run(self._close, progress, holding.pop_all())
+            progress.notify()
         progress.await_driver()
-
-    def _close(self, progress: Progress, holding: ExitStack) -> None:
-        try:
-            with holding:
-                progress.notify()
-        except MusterError as error:  # The main thread meets any other trouble by itself.
-            if error.status is Status.FULL:
-                self._lack_of_room = error
