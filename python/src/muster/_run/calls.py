@@ -5,14 +5,14 @@ from __future__ import annotations
 import threading
 from collections.abc import Iterable
 from concurrent.futures import Future
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 from .data import Inputs
+from .intake import Load
 from .pickling import Parts, Pickle
 
-if TYPE_CHECKING:
-    from .dispatch import Posting
-    from .inheritance import Inherited
+_BYTES_PER_BATCH = 800
+_BYTES_PER_CALL = 100
 
 
 class Ending(NamedTuple):
@@ -44,8 +44,6 @@ class Call:
     is_decided = False
     #: Whether a worker has died with it in a batch. It then counts as begun, and travels alone.
     was_lost = False
-    #: The earlier driver's result that it may get.
-    inherited: Inherited | None = None
 
     def __init__(self, kind: Kind, digest: str, made: Pickle) -> None:
         self.kind = kind
@@ -58,6 +56,28 @@ class Call:
         self.sizes = {digest: len(view) for digest, view in made.data.items()}
         #: The digests of the data that it holds.
         self.held = [*made.data, *made.needs]
+
+
+class Posting:
+    """A batch, from when it is let into the cluster until a worker is done with its item."""
+
+    #: Whether workers may have it.
+    is_posted = False
+    #: Whether an attempt to take it back has failed.
+    is_taken = False
+    #: How many of its calls have had their answers.
+    answered = 0
+
+    def __init__(self, key: str, calls: list[Call]) -> None:
+        self.key = key
+        self.kind = calls[0].kind
+        #: Without those that have gone back to the backlog. All have, if it has been taken back.
+        self.calls = calls
+
+    def load(self) -> Load:
+        own = _BYTES_PER_BATCH + sum(call.inline_bytes + _BYTES_PER_CALL for call in self.calls)
+        own += sum(map(len, [*self.kind.drivers_folders, *self.kind.tracking_ids, *self.kind.tracking_ids.values()]))
+        return Load(own, self.calls[0].sizes)
 
 
 class Ledger:

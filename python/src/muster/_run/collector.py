@@ -9,8 +9,8 @@ from .._errors import MusterError, Status
 from .._release import RELEASE
 from .batches import Outcome
 from .board import Board, patiently
-from .calls import Call, Ending, Ledger
-from .dispatch import Dispatch, Posting
+from .calls import Call, Ending, Ledger, Posting
+from .dispatch import Dispatch
 from .pickling import size_of
 from .pipelining import together
 from .results import Kept, Results

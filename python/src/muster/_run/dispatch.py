@@ -12,42 +12,18 @@ from .._errors import MusterError, Status
 from .backlog import Backlog
 from .batches import BATCH_BYTES, NOT_BEGUN, Batch, Contents, Report, batch_key
 from .board import Board, patiently
-from .calls import Call, Ending, Ledger
+from .calls import Call, Ending, Ledger, Posting
 from .code import Code
 from .data import Inputs
-from .intake import Intake, Load
+from .intake import Intake
 from .pipelining import patiently_together, together
 from .threads import Threads
 
-_BYTES_PER_BATCH = 800
-_BYTES_PER_CALL = 100
 _BATCHES_AT_ONCE = 128
 _LEAST_WIDTH = 8
 #: Enough that the workers need not wait for the driver to learn that they have finished.
 _BATCHES_FOR_EACH_WORKER = 4
 _LOOK_EVERY_SECONDS = 0.05
-
-
-class Posting:
-    """A batch, from when it is let into the cluster until a worker is done with its item."""
-
-    #: Whether workers may have it.
-    is_posted = False
-    #: Whether an attempt to take it back has failed.
-    is_taken = False
-    #: How many of its calls have had their answers.
-    answered = 0
-
-    def __init__(self, key: str, calls: list[Call]) -> None:
-        self.key = key
-        self.kind = calls[0].kind
-        #: Without those that have gone back to the backlog. All have, if it has been taken back.
-        self.calls = calls
-
-    def load(self) -> Load:
-        own = _BYTES_PER_BATCH + sum(call.inline_bytes + _BYTES_PER_CALL for call in self.calls)
-        own += sum(map(len, [*self.kind.drivers_folders, *self.kind.tracking_ids, *self.kind.tracking_ids.values()]))
-        return Load(own, self.calls[0].sizes)
 
 
 class Dispatch:

@@ -40,6 +40,8 @@ class Inheritance:
         self._codes: dict[str, Code] = {}
         self._verdicts: dict[str, bool | None] = {}
         self._by_digest: dict[str, deque[Inherited]] = {}
+        #: For the calls that wait for a worker's verdict.
+        self._reserved: dict[Call, Inherited] = {}
         self._lock = threading.Lock()
 
     def take_over(self) -> None:
@@ -66,7 +68,7 @@ class Inheritance:
         while inherited := self._claim(call):
             verdict = self._is_code_unchanged(inherited.answer.code)
             if verdict is None:
-                call.inherited, call.kind = inherited, call.kind._replace(question=inherited.answer.code)
+                self._reserved[call], call.kind = inherited, call.kind._replace(question=inherited.answer.code)
                 return None
             ending = self._results.load(inherited.estate.kept.outcome, inherited.answer) if verdict else None
             is_used = ending is not None and ending.failure is None
@@ -79,9 +81,7 @@ class Inheritance:
 
     def refuse_for(self, call: Call) -> None:
         """For a call that has been cancelled."""
-        with self._lock:
-            inherited, call.inherited = call.inherited, None
-        if inherited is not None:
+        if inherited := self._reserved.pop(call, None):
             self._release(inherited, is_used=False)
 
     def _release(self, inherited: Inherited, is_used: bool) -> None:
@@ -95,7 +95,7 @@ class Inheritance:
 
     def _claim(self, call: Call) -> Inherited | None:
         with self._lock:
-            inherited, call.inherited, equals = call.inherited, None, self._by_digest.get(call.digest)
+            inherited, equals = self._reserved.pop(call, None), self._by_digest.get(call.digest)
             return inherited or (equals.popleft() if equals and not call.is_decided else None)
 
     def _find_usable(self) -> list[tuple[Kept, list[Answer]]]:

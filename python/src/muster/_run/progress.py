@@ -5,17 +5,14 @@ from __future__ import annotations
 import threading
 import time
 from concurrent.futures import BrokenExecutor
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from .._release import RELEASE
-from .attempts import Made
+from .attempts import Attempts, Made
 from .batches import BATCH_BYTES, BATCH_SECONDS, NOT_BEGUN, Answer, Batch, Contents, Outcome, Report
-from .board import patiently
-from .pickling import size_of
+from .board import Board, patiently
+from .pickling import Parts, size_of
 from .versions import other_release_error, release_of
-
-if TYPE_CHECKING:
-    from .serving import Worker
 
 MAX_ATTEMPTS = 10
 
@@ -27,10 +24,23 @@ _SECONDS_FOR_DRIVER = 5.0
 _LOOK_EVERY_SECONDS = 0.002
 
 
+class Maker(Protocol):
+    """What a batch needs of its worker."""
+
+    board: Board
+    attempts: Attempts
+    has_lent_client: bool
+
+    def make(self, batch: Batch, call: Parts) -> Made: ...
+    def makes_way_for_new_worker(self, batch: Batch) -> bool: ...
+    def note_duration(self, function: str, seconds: float) -> None: ...
+    def seconds_left(self) -> float: ...
+
+
 class Progress:
     """If a batch runs long, a timer reports the answers so far and hands back the calls that have not begun."""
 
-    def __init__(self, worker: Worker, batch: Batch) -> None:
+    def __init__(self, worker: Maker, batch: Batch) -> None:
         self._worker = worker
         self._board = worker.board
         self._attempts = worker.attempts
