@@ -56,6 +56,7 @@ bug whose cause teaches something.
 - [Where a forest's workers wait](forest-waits.md)
 - [LightGBM over Muster](lightgbm.md)
 - [Bins that have no cliff, and training on the data that was given](bins.md)
+- [The path of a call of a run's executor](executor-batches.md)
 
 ## Small calls and rounds
 

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.SystemCall;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteWriter;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +24,17 @@ import org.jspecify.annotations.Nullable;
  * and a checkpoint, which rests on calls to other groups.
  */
 final class EraChecks {
-    private final TaskPort port;
+    private final BatcherPort port;
+    private final LongConsumer leaveOutEras;
     private final RelayEras eras;
     private final EraWitness witness;
 
     /** For each group that is being read, those who share the answer. */
     private final Map<Integer, Set<Sharer>> byGroup = new HashMap<>();
 
-    EraChecks(TaskPort port, RelayEras eras, EraWitness witness) {
+    EraChecks(BatcherPort port, LongConsumer leaveOutEras, RelayEras eras, EraWitness witness) {
         this.port = port;
+        this.leaveOutEras = leaveOutEras;
         this.eras = eras;
         this.witness = witness;
     }
@@ -124,7 +128,8 @@ final class EraChecks {
             } else if (expectedDigest == null) {
                 port.answer(tag, CommonResults.NULL);
             } else if (expectedDigest == EraRange.digestOf(eras.latestOf(groups))) {
-                port.answerWithoutEras(tag, CommonResults.NULL);
+                leaveOutEras.accept(tag);
+                port.answer(tag, CommonResults.NULL);
             } else {
                 port.answer(tag, OTHER_ERAS);
             }

@@ -149,13 +149,12 @@ final class TaskPort implements BatcherPort {
         answers.add(new Outcome(tag, result));
     }
 
-    /** For a call whose client knows them. */
-    void answerWithoutEras(long tag, byte[] result) {
+    /** Keeps them out of the answer to a call whose client knows them. */
+    void leaveOutEras(long tag) {
         PendingCall call = relay.pending.find(tag);
         if (call != null) {
             call.taskSlots = null;
         }
-        answer(tag, result);
     }
 
     @Override
