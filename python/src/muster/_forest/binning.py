@@ -8,131 +8,141 @@ from typing import NamedTuple
 import numpy
 
 from .edges import MOST_BINS, Edges
-from .recipe import Recipe
+from .recipe import GAP, Recipe, Rule
 from .rows import MOST_COPIES, MOST_DRAWS, Array, Lots, Rows, power_of_two_above
 from .summary import Summary
 
-#: The columns of a split. Its feature is a column of bins, and a leaf's is negative. A right child follows its sibling.
-FEATURE, LAST_LEFT_BIN, GAPS_GO_LEFT, LEFT_CHILD = range(4)
-GAP = 255
-_ROWS_AT_ONCE = 1 << 12
+_CELLS_AT_ONCE, _FEWEST_ROWS_AT_ONCE = 1 << 16, 128
 #: scikit-learn takes a node for pure if its targets deviate by less.
 _FINEST_DEVIATION = 2.0**-26
-#: The share of a mean square that the floats' own rounding can leave in a variance.
-_FLOAT_NOISE = 2e-15
 #: Above this, floats cannot hold both a target's square and that of the finest deviation.
 LARGEST_TARGET = 1e140
 
 
 class Binned(NamedTuple):
+    #: By row, its columns' bins. A wide column's takes two bytes, the low one first.
     bins: Array
     lots: Lots
-    #: For each row, the channels of a histogram that it adds to, and what it adds each time that it is drawn.
-    channels: Array
+    #: None of them in a regression.
+    classes: Array
+    #: By row, what each draw adds to its class or to a regression's channels. Rows of classes add 1 if they have none.
     amounts: Array
 
 
 class Binning:
-    """A histogram's channels are the classes' weights, or else the targets' weighted powers from 0 to 2.
+    """Each feature has a column of bins, which is wide if its edges are.
 
-    The first and second powers each take as many channels, as digits, as keep small targets apart beside the largest.
-    A last one counts the draws, if the recipe limits those. The last bin is for missing values, if there are any.
-
-    Each feature has a column of bins. Its finer edges are dealt among further columns, so that a bin stays one byte.
+    Shards send whole histograms, so they can have no wide columns. There a feature's finer edges are dealt among
+    further columns instead. Either way nodes try such a feature more often, as it takes more splits to learn.
     """
 
     def __init__(self, recipe: Recipe, summary: Summary, edges: Edges, has_weights: bool) -> None:
-        self.classes = recipe.classes
         self.least_weight = recipe.least_weight
         self.has_gaps = summary.has_gaps
-        columns = list(enumerate(edges.usual))
+        columns = [(feature, edges.wide.get(feature, own)) for feature, own in enumerate(edges.usual)]
+        entries = list(range(len(columns)))
         for feature, finer in edges.finer.items():
             count = math.ceil(len(finer) / (MOST_BINS - 1))
-            columns += [(feature, finer[first::count]) for first in range(count)]
-        #: The feature of each column.
+            entries += [feature] * count if feature in edges.wide else range(len(columns), len(columns) + count)
+            columns += [] if feature in edges.wide else [(feature, finer[first::count]) for first in range(count)]
+        #: The columns that nodes choose from, and how many of these entries each tries: the recipe's share.
+        self.entries, self.tries = numpy.array(entries), -(-recipe.max_features * len(entries) // len(edges.usual))
+        #: By column: its feature, its bin of gaps, and where it begins in a row.
         self.features = numpy.array([feature for feature, _ in columns])
-        #: By column. A bin holds the values up to its edge.
-        self.edges = numpy.full((len(columns), max(len(own) for _, own in columns) + 1), numpy.inf)
-        for padded, (_, own) in zip(self.edges, columns):
-            padded[: len(own)] = own
-        #: How many columns a node tries: the same share of them as the recipe's is of the features.
-        self.tries = -(-recipe.max_features * len(columns) // summary.feature_count)
-        self.counts_draws = recipe.min_samples_leaf > 1 or recipe.min_samples_split > 2
+        self.gaps = numpy.array([max(GAP, (1 << (len(own) + 1).bit_length()) - 1) for _, own in columns])
+        *offsets, self.row_bytes = numpy.append(0, (1 + (self.gaps > GAP)).cumsum()).tolist()
+        self.offsets = numpy.array(offsets)
+        #: The edge of each bin below the gaps', column after column. A bin holds the values up to its edge.
+        self._edges, self._first_edges = numpy.full(self.gaps.sum(), numpy.inf), self.gaps.cumsum() - self.gaps
+        for first, (_, own) in zip(self._first_edges, columns):
+            self._edges[first : first + len(own)] = own
         most_weight, most_copies = summary.total_weight * MOST_DRAWS, MOST_COPIES if has_weights else 1
-        only_counts = self.classes and not has_weights and most_weight < 2**31
-        self.dtype = numpy.dtype(numpy.int32 if only_counts else numpy.int64)
+        self._only_counts = bool(recipe.classes) and not has_weights and most_weight < 2**31
+        #: Of a shard's histograms.
+        self.dtype = numpy.dtype(numpy.int32 if self._only_counts else numpy.int64)
         #: The amount that stands for a weight of 1.
-        self.scale = 1.0 if only_counts else 2.0**62 / power_of_two_above(most_weight)
+        self._scale = 1.0 if self._only_counts else 2.0**62 / power_of_two_above(most_weight)
         #: Targets are measured from here. None is further from it than from zero, so none loses precision.
-        self.origin = float(min(max(0, summary.lowest_target), summary.highest_target))
-        self.spread = power_of_two_above(max(summary.highest_target - self.origin, self.origin - summary.lowest_target))
-        #: Of the digits. It leaves room for the sum of all draws, so nothing is ever carried.
-        self.base = 2.0**62 / power_of_two_above(summary.row_count * most_copies * MOST_DRAWS)
-        lightest = max(1.0, summary.lightest_weight / most_copies * self.scale)
-        self._finest = _FINEST_DEVIATION / max(1.0, self.spread)
-        self.sum_digits = self._digits_to_keep(lightest * self._finest)
-        self._square_digits = self._digits_to_keep(lightest * self._finest**2)
-        channels = self.classes or 1 + self.sum_digits + self._square_digits
-        self.shape = self.tries, self.edges.shape[1] + self.has_gaps, channels + self.counts_draws
+        self._origin = float(min(max(0, summary.lowest_target), summary.highest_target))
+        self._spread = power_of_two_above(
+            max(summary.highest_target - self._origin, self._origin - summary.lowest_target)
+        )
+        base = 2.0**62 / power_of_two_above(summary.row_count * most_copies * MOST_DRAWS)
+        lightest = max(1.0, summary.lightest_weight / most_copies * self._scale)
+        finest = _FINEST_DEVIATION / max(1.0, self._spread)
+        self.rule = Rule(
+            int(recipe.classes),
+            _digits_to_keep(lightest * finest, base),
+            _digits_to_keep(lightest * finest**2, base),
+            base,
+            finest**2,
+            int(min(recipe.max_depth or math.inf, 2**31)),
+            bool(recipe.min_samples_leaf > 1 or recipe.min_samples_split > 2),
+            int(max(recipe.min_samples_split, 2 * recipe.min_samples_leaf)),
+            int(recipe.min_samples_leaf),
+        )
+        #: Of a node's histograms in a shard. The last bin is for missing values, if there are any.
+        self.shape = self.tries, max(len(own) for _, own in columns) + 1 + self.has_gaps, self.rule.channels
 
     def apply(self, rows: Rows, lots: Lots) -> Binned:
-        weights = numpy.maximum(1, (lots.weight_of_a_copy(rows.weights) * self.scale).round())
-        if self.classes:
-            channels, amounts = rows.targets[:, None], weights[:, None]
+        rule, weights = self.rule, numpy.maximum(1, (lots.weight_of_a_copy(rows.weights) * self._scale).round())
+        if rule.classes:
+            classes, amounts = rows.targets, weights[:, None][:, : not self._only_counts]
         else:
-            sums = self._to_digits(weights * ((rows.targets - self.origin) / self.spread), self.sum_digits)
+            sums = _to_digits(weights * ((rows.targets - self._origin) / self._spread), rule.sum_digits, rule.base)
             # Squaring the rounded target keeps its rounding out of the difference that gives a variance.
-            squares = self._to_digits(self._from_digits(sums) ** 2 / weights, self._square_digits)
-            amounts = numpy.column_stack([weights, sums, squares])
-            channels = numpy.broadcast_to(numpy.arange(amounts.shape[1]), amounts.shape)
-        if self.counts_draws:
-            channels = numpy.pad(channels, [(0, 0), (0, 1)], constant_values=self.shape[2] - 1)
-            amounts = numpy.pad(amounts, [(0, 0), (0, 1)], constant_values=1)
-        bins = _find_bins(rows.features, self.features, self.edges)
-        return Binned(bins, lots, channels.astype(numpy.int32, order="C"), amounts.astype(self.dtype, order="C"))
+            squares = _to_digits(_from_digits(sums, rule.base) ** 2 / weights, rule.square_digits, rule.base)
+            classes, amounts = rows.targets[:0], numpy.column_stack([weights, sums, squares])
+        bins = self._find_bins(rows.features)
+        return Binned(bins, lots, classes.astype(numpy.int32), amounts.astype(numpy.int64, order="C"))
+
+    def thresholds(self, columns: Array, last_left_bins: Array) -> Array:
+        thresholds: Array = self._edges[self._first_edges[columns] + last_left_bins]
+        return thresholds
 
     def describe(self, sums: Array) -> tuple[Array, Array, Array]:
         """The weights, predictions and impurities of the nodes with these sums."""
-        weights = sums[:, : self.classes or 1].sum(axis=1)
-        divisors = numpy.maximum(weights, 1)
-        if self.classes:
-            shares = sums[:, : self.classes] / divisors[:, None]
-            return weights / self.scale, shares, 1 - (shares * shares).sum(axis=1)
-        means = self._from_digits(sums[:, 1 : 1 + self.sum_digits]) / divisors
-        squares = self._from_digits(sums[:, 1 + self.sum_digits :][:, : self._square_digits]) / divisors
-        variances = squares - means * means
-        variances[variances <= self._finest**2 + _FLOAT_NOISE * squares] = 0
-        return weights / self.scale, means[:, None] * self.spread + self.origin, variances * self.spread * self.spread
+        from .loops.nodes import describe
 
-    def _digits_to_keep(self, amount: float) -> int:
-        digits = 1
-        while amount < 1:
-            amount, digits = amount * self.base, digits + 1
-        return digits
+        weights, impurities = numpy.empty((2, len(sums)))
+        predictions = numpy.empty((len(sums), self.rule.classes or 1))
+        describe(sums, self.rule, weights, predictions, impurities)
+        if self.rule.classes:
+            return weights / self._scale, predictions, impurities
+        return weights / self._scale, predictions * self._spread + self._origin, impurities * self._spread**2
 
-    def _to_digits(self, amounts: Array, count: int) -> Array:
-        """The first is the nearest whole amount. Any of them may be negative."""
-        digits = numpy.empty((len(amounts), count))
-        for digit in digits.T:
-            digit[:] = amounts.round()
-            amounts = (amounts - digit) * self.base
-        return digits
+    def _find_bins(self, cells: Array) -> Array:
+        from .loops.cells import find_bins
 
-    def _from_digits(self, digits: Array) -> Array:
-        amounts: Array = numpy.zeros(len(digits))
-        for digit in digits.T[::-1]:
-            amounts = amounts / self.base + digit
-        return amounts
+        # The same float32 values lie above an edge as above that edge rounded down, and they compare faster.
+        narrow = self._edges.astype(numpy.float32)
+        narrow[narrow > self._edges] = numpy.nextafter(narrow[narrow > self._edges], numpy.float32(-numpy.inf))
+        columns = numpy.column_stack([self.features, self._first_edges, self.gaps, self.offsets])
+        step = max(_FEWEST_ROWS_AT_ONCE, _CELLS_AT_ONCE // cells.shape[1])
+        bins, found = numpy.empty((len(cells), self.row_bytes), numpy.uint8), numpy.empty(step, numpy.uint32)
+        for start in range(0, len(cells), step):
+            find_bins(cells[start : start + step].T.copy(), columns, narrow, found, bins[start : start + step])
+        return bins
 
 
-def _find_bins(cells: Array, features: Array, edges: Array) -> Array:
-    # The same float32 values lie above an edge as above that edge rounded down, and they compare faster.
-    narrow = edges.astype(numpy.float32)
-    narrow[narrow > edges] = numpy.nextafter(narrow[narrow > edges], numpy.float32(-numpy.inf))
-    bins = numpy.empty((len(cells), len(features)), numpy.uint8)
-    for start in range(0, len(cells), _ROWS_AT_ONCE):
-        columns = cells[start : start + _ROWS_AT_ONCE].T[features]
-        found = numpy.array([own.searchsorted(column).astype(numpy.uint8) for own, column in zip(narrow, columns)])
-        found[numpy.isnan(columns)] = GAP
-        bins[start : start + _ROWS_AT_ONCE] = found.T
-    return bins
+def _digits_to_keep(amount: float, base: float) -> int:
+    digits = 1
+    while amount < 1:
+        amount, digits = amount * base, digits + 1
+    return digits
+
+
+def _to_digits(amounts: Array, count: int, base: float) -> Array:
+    """The first is the nearest whole amount. Any of them may be negative."""
+    digits = numpy.empty((len(amounts), count))
+    for digit in digits.T:
+        digit[:] = amounts.round()
+        amounts = (amounts - digit) * base
+    return digits
+
+
+def _from_digits(digits: Array, base: float) -> Array:
+    amounts: Array = numpy.zeros(len(digits))
+    for digit in digits.T[::-1]:
+        amounts = amounts / base + digit
+    return amounts

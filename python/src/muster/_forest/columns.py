@@ -45,7 +45,7 @@ def rows_of(table: Any, columns: Columns) -> tuple[tuple[str, ...], Labels | Non
         raise ValueError(f"it has the columns {sorted(surplus)}, which the first shard lacks")
     if not table.num_rows or not features:
         raise ValueError(f"it has no {'rows' if features else 'features'}")
-    cells = numpy.stack([_numbers(table, name, numpy.float32, may_lack=True) for name in features], axis=1)
+    cells = numpy.stack([_numbers(table, name, numpy.float32, may_lack=True) for name in features]).T
     weights = None if columns.weight is None else _numbers(table, columns.weight, numpy.float64)
     if weights is not None:
         _refuse_any(weights < 0, str(columns.weight), "is negative")
@@ -103,7 +103,8 @@ def _numbers(table: Any, name: str, kind: type, may_lack: bool = False) -> Array
         column = pyarrow.compute.if_else(pyarrow.compute.equal(column, ""), None, column)
     try:
         with numpy.errstate(over="ignore"):
-            numbers: Array = column.cast(pyarrow.float64(), safe=False).to_numpy().astype(kind)
+            floats = column if pyarrow.types.is_floating(column.type) else column.cast(pyarrow.float64(), safe=False)
+            numbers: Array = floats.to_numpy().astype(kind)
     except pyarrow.ArrowException as error:
         raise ValueError(f"column {name!r} must hold numbers: {error}") from None
     _refuse_any(numpy.isinf(numbers), name, "is infinite or too large")

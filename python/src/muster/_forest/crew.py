@@ -3,23 +3,38 @@
 from __future__ import annotations
 
 import importlib
+import math
 import pickle
+import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import wait
 from functools import partial
+from itertools import chain
 from typing import Any, Callable, NamedTuple, TypeVar
 
 import cloudpickle
 
+from .. import worker
+from .._errors import OutcomeUnknownError, Status
+from .._handle import Blocking
+from .._release import RELEASE
+from .._run.board import patiently
 from .._run.fleet import LocalFleet
 from .._run.reuse import PureFunction
 from .._run.run import Run
+from .._run.serving import MARGIN
 from .._run.threads import on_threads
+from .._tasks import Task, Tasks
 
 T = TypeVar("T")
 
+#: The map in which a later driver finds the forests that are under way.
+FORESTS = "run/forests"
 _LOOK_EVERY_SECONDS = 0.1
+#: So that a call stays short beside a worker's life.
+_MOST_ITEMS_OF_A_CALL = 32
+_WORKERS_IF_UNKNOWN = 32
 
 
 class Crew(NamedTuple):
@@ -28,6 +43,11 @@ class Crew(NamedTuple):
     @property
     def size(self) -> int:
         return 1 if self.run is None else max(1, self.run.workers)
+
+    @property
+    def expected_size(self) -> int:
+        """A guess, if the user starts the workers."""
+        return 1 if self.run is None else self.run.workers or _WORKERS_IF_UNKNOWN
 
     @property
     def local_cores(self) -> int:
@@ -61,15 +81,55 @@ class Crew(NamedTuple):
             self.run._unshare(shared)
         return (pickle.loads(zlib.decompress(result)) for result in results)
 
-    def begin_importing(self, module: str, most_workers: int) -> None:
-        """Importing takes a worker seconds, in which the driver can prepare and send the data."""
+    def map_in_bundles(self, function: Callable[[Any, Any], T], common: object, items: Sequence[Any]) -> Iterator[T]:
+        """Like `map`, with few calls however many the items are."""
+        size = min(_MOST_ITEMS_OF_A_CALL, math.ceil(len(items) / self.expected_size)) or 1
+        bundles = [items[first : first + size] for first in range(0, len(items), size)]
+        return chain.from_iterable(self.map(_for_each, (function, common), bundles))
+
+    def prepare(self, most_workers: int, function: Callable[..., object], *arguments: object) -> None:
+        """Importing and compiling take a worker seconds, in which the driver can prepare and send the data."""
         if self.run is not None:
             for _ in range(min(self.size, most_workers)):
-                self.run.executor.submit(_import, module)
+                self.run.executor.submit(function, *arguments)
+
+    def fingerprint(self, description: object) -> str:
+        """The same for the next driver's equal forest, but not for this one's."""
+        import joblib
+
+        assert self.run is not None
+        return self.run.executor._numbered(joblib.hash((RELEASE, description), "sha1"))
 
 
-def _import(module: str) -> None:
-    importlib.import_module(module)
+def import_module(name: str) -> None:
+    importlib.import_module(name)
+
+
+def run_while_there_is_time(tasks: Tasks[Blocking], body: Callable[[Task], None]) -> bool:
+    """Says whether all are done. A set may outlast any number of short-lived workers."""
+    longest, has_left = 0.0, False
+
+    def timed(task: Task) -> None:
+        nonlocal longest, has_left
+        start = time.monotonic()
+        body(task)
+        longest = max(longest, time.monotonic() - start)
+        if worker.seconds_left() < longest * MARGIN:
+            has_left = True
+            task.leave()
+
+    patiently(tasks.run, timed)
+    return not has_left
+
+
+def has_no_answer(error: BaseException) -> bool:
+    """Whether a call failed only because the cluster was away."""
+    return isinstance(error, OutcomeUnknownError) and error.status is Status.NO_ANSWER
+
+
+def _for_each(terms: tuple[Callable[[Any, Any], T], object], items: Sequence[Any]) -> list[T]:
+    function, common = terms
+    return [function(common, item) for item in items]
 
 
 class _Compressing(PureFunction):

@@ -2,16 +2,17 @@
 
 from __future__ import annotations
 
-import heapq
-import math
 from typing import NamedTuple
 
 import numpy
 
-from .rows import Array, Lots
+from .._run.threads import map_on_threads
+from .rows import THREADS, Array, Lots
 from .survey import Survey
 
 MOST_BINS = 255
+#: Of a column of two bytes. With many classes it has fewer, so that its histogram has no more sums than the second.
+MOST_WIDE_BINS, _MOST_WIDE_SUMS = (1 << 16) - 1, 1 << 24
 #: Of all the features together, for those whose target changes within their bins.
 MOST_FINER_BINS = 64 * (MOST_BINS - 1)
 #: Of a feature's 255 bins: those that the target chooses, and those in each tail. Fewer bins are shared alike.
@@ -20,7 +21,7 @@ _TAIL_SHARE = 1 / 64
 #: With fewer, zero's two edges would be too many of them.
 _FEWEST_BINS_TO_SET_ZERO_APART = 8
 #: The target chooses among about three times as many places.
-_CANDIDATES = 1024
+_CANDIDATES = numpy.linspace(0, 1, 1024)
 _MOST_CHANNELS = 64
 #: The share of the target's variance that bins may hide, and by how many deviations chance must be ruled out.
 _NEGLIGIBLE, _DEVIATIONS = 0.01, 5
@@ -28,66 +29,80 @@ _NEGLIGIBLE, _DEVIATIONS = 0.01, 5
 _HARMFUL = 0.05
 #: Rows that agree in this many features with more values than bins are copies, and not a code's separate trials.
 _FEATURES_THAT_TELL_COPIES = 3
+#: Values with this many of the sample's rows each, on average, may be codes even if they are not whole.
+_ROWS_OF_A_CODE = 1.25
 
 
 class Edges(NamedTuple):
     #: For each feature, in ascending order. A bin holds the values up to its edge.
     usual: list[Array]
-    #: Further edges of the features that need them, such as a column of thousands of codes.
+    #: Further edges of the features whose target is seen to change within their bins, as with thousands of codes.
     finer: dict[int, Array]
-    #: The features that need more of those than they could get.
+    #: Edges between all the values of those features, and of any that may be codes. They replace both other kinds.
+    wide: dict[int, Array]
+    #: The features that need more edges than they could get.
     too_coarse: list[int]
 
     @staticmethod
-    def of(survey: Survey, classes: int, max_bins: int) -> Edges:
+    def of(survey: Survey, classes: int, max_bins: int, may_be_wide: bool = False) -> Edges:
         targets = _Targets(survey, classes)
-        usual, needs = [], {}
-        for number in range(len(survey.lowest)):
+        most_wide = min(MOST_WIDE_BINS, _MOST_WIDE_SUMS // (classes or 1))
+        needs: dict[int, int] = {}
+        wide: dict[int, Array] = {}
+
+        def usual_edges(number: int) -> Array:
             feature = _Feature(survey, number, targets)
             cuts = feature.cuts(max_bins)
-            usual.append(feature.edges_at(cuts))
-            if max_bins == MOST_BINS and (needed := feature.finer_cuts_needed(cuts, _NEGLIGIBLE)):
-                needs[number] = needed
+            if max_bins == MOST_BINS and len(cuts) + 1 < feature.distinct:
+                if needed := feature.finer_cuts_needed(cuts, _NEGLIGIBLE):
+                    needs[number] = needed
+                if may_be_wide and most_wide > MOST_BINS and (needed or feature.may_be_codes()):
+                    wide[number] = feature.wide_edges(cuts, most_wide)
+            return feature.edges_at(cuts)
+
+        usual = map_on_threads("muster-forest", THREADS, usual_edges, range(len(survey.lowest)))
         finer, too_coarse, left = {}, [], MOST_FINER_BINS
-        for place, number in enumerate(sorted(needs, key=needs.__getitem__)):
-            count = min(needs[number], left // (len(needs) - place))
+        for place, (needed, number) in enumerate(sorted(zip(needs.values(), needs))):
+            count = min(needed, left // (len(needs) - place))
             feature = _Feature(survey, number, targets)
             finer[number], left = feature.edges_at(feature.even_cuts(count)), left - count
-            if count < feature.finer_cuts_needed(feature.cuts(max_bins), _HARMFUL):
+            if len(wide.get(number, finer[number])) < feature.finer_cuts_needed(feature.cuts(max_bins), _HARMFUL):
                 too_coarse.append(number)
-        return Edges(usual, finer, sorted(too_coarse))
+        return Edges(usual, finer, dict(sorted(wide.items())), sorted(too_coarse))
 
 
 class _Targets:
     """The sample's targets as amounts in channels. Each channel has the same say, so that a rare class is heard."""
 
     def __init__(self, survey: Survey, classes: int) -> None:
-        targets, self.stand_for = survey.sample.targets, 1 / survey.chances
+        targets, stand_for = survey.sample.targets, 1 / survey.chances
         weights = survey.sample.weights_or_ones()
-        self.weights = weights / weights.max() * self.stand_for
+        self.weights = weights / weights.max() * stand_for
         self.weights /= self.weights.sum()
         self.are_trials = _are_trials(survey)
         if classes:
             # Too many classes share channels with those that are about as common.
             self.count = min(classes, _MOST_CHANNELS)
             ranks = numpy.bincount(targets, self.weights, classes).argsort(kind="stable").argsort()
-            self.channels = (ranks * self.count // classes)[None, targets]
+            self.channels = (ranks * self.count // classes)[targets[:, None]].astype(numpy.uint8)
             self.amounts = numpy.ones(self.channels.shape)
         else:
             # Ranks tell of the bulk of the targets, whatever outliers do to their sizes.
             ordered = numpy.sort(targets)
             ranks = ordered.searchsorted(targets) + ordered.searchsorted(targets, "right")
             sizes = targets - ordered[len(ordered) // 2]
-            self.count, self.channels = 2, numpy.arange(2).repeat(len(targets)).reshape(2, -1)
-            self.amounts = numpy.stack([ranks / len(targets) - 1, sizes / (abs(sizes).max() or 1)])
-        squares = numpy.bincount(self.channels.ravel(), (self.weights * self.amounts**2).ravel(), self.count)
+            self.count, self.channels = 2, numpy.tile(numpy.arange(2, dtype=numpy.uint8), (len(targets), 1))
+            self.amounts = numpy.column_stack([ranks / len(targets) - 1, sizes / (abs(sizes).max() or 1)])
+        squares = self._by_channel(self.weights[:, None] * self.amounts**2)
         self.amounts /= numpy.sqrt(squares.clip(min=1e-100))[self.channels]
-        self.influences = (self.weights * self.amounts**2).sum(axis=0)
+        influences = (self.weights[:, None] * self.amounts**2).sum(axis=1)
+        self.by_row = numpy.column_stack([stand_for, self.weights, influences])
+        total, squares = (self._by_channel(self.amounts**power * self.are_trials[:, None]) for power in (1, 2))
+        #: By channel, of the trials.
+        self.variations = (squares - total**2 / self.are_trials.sum()).clip(min=1e-9 * squares + 1e-100)
 
-    def sums(self, rows: Array, bins: Array, bin_count: int, weights: Array | float) -> Array:
-        """By bin and channel."""
-        places, amounts = bins * self.count + self.channels.take(rows, 1), self.amounts.take(rows, 1) * weights
-        return numpy.bincount(places.ravel(), amounts.ravel(), bin_count * self.count).reshape(bin_count, -1)
+    def _by_channel(self, amounts: Array) -> Array:
+        return numpy.bincount(self.channels.ravel(), amounts.ravel(), self.count)
 
 
 def _are_trials(survey: Survey) -> Array:
@@ -103,160 +118,120 @@ class _Feature:
     """A feature's distinct values. A cut is the number of the value that begins a bin."""
 
     def __init__(self, survey: Survey, number: int, targets: _Targets) -> None:
-        self._targets = targets
-        column = survey.sample.features[:, number].copy()
-        self._rows = numpy.flatnonzero(~numpy.isnan(column))
-        sample = column[self._rows]
-        low, high = (end[numpy.isfinite(end)] for end in (survey.lowest[number], -survey.negated_highest[number]))
-        values, places = numpy.unique(numpy.concatenate([sample, low, high]), return_inverse=True)
-        self._values = values.astype(float)
-        self._places, *ends = numpy.split(places, [len(sample), len(sample) + len(low)])
-        sampled = self._by_value(targets.stand_for)
-        known = numpy.maximum(*(numpy.bincount(end, minlength=len(values)) for end in ends))
+        from .loops import cuts
+
+        self._targets, self._loops = targets, cuts
+        low, high = survey.lowest[number], -survey.negated_highest[number]
+        cells = numpy.concatenate([survey.sample.features[:, number], low, high]) + numpy.float32(0)
+        size = len(cells)
+        keys, values, amounts = numpy.empty(size, numpy.int64), numpy.empty(size), numpy.empty((cuts.HIGH + 1, size))
+        rows, starts = numpy.empty(size, numpy.int64), numpy.empty(size + 1, numpy.int64)
+        keys = keys[: cuts.make_keys(cells, cells.view(numpy.int32), keys)]
+        keys.sort()
+        self.distinct = cuts.tally(keys, cells, size - len(high), targets.by_row, (values, amounts, rows, starts))
+        self._values, self._starts = values[: self.distinct], starts[: self.distinct + 1]
+        #: The sample's rows that have a value, in its order.
+        self._rows = rows[: self._starts[-1]]
+        self._sampled, self._stood_for, self._weights, self._influences, *ends = amounts[:, : self.distinct]
         # The extremes count one row each. Their innermost values may have further rows, so the sample speaks for those.
-        is_inner = (values >= low.max(initial=-numpy.inf)) & (values <= high.min(initial=numpy.inf))
-        self._counts = numpy.where(is_inner, numpy.maximum(sampled, known), known)
-        #: How many rows each of a value's rows in the survey stands for.
-        self._spacings = numpy.where(is_inner, sampled / self._by_value(None).clip(min=1), 1).clip(min=1)
+        self._inner = slice(
+            self._values.searchsorted(low.max(initial=-numpy.inf, where=numpy.isfinite(low))),
+            self._values.searchsorted(high.min(initial=numpy.inf, where=numpy.isfinite(high)), "right"),
+        )
+        self._counts = numpy.maximum(*ends)
+        self._counts[self._inner] = numpy.maximum(self._counts[self._inner], self._stood_for[self._inner])
 
     def edges_at(self, cuts: Array) -> Array:
         """Midway, but nearer to a row that stands for fewer, as a rare class's does: the other's fill the gap."""
-        below, above = self._values[cuts - 1], self._values[cuts]
-        share = self._spacings[cuts - 1] / (self._spacings[cuts - 1] + self._spacings[cuts])
+        sides = numpy.stack([cuts - 1, cuts])
+        below, above = self._values[sides]
+        # How many rows each of a value's rows in the survey stands for.
+        is_inner = (sides >= self._inner.start) & (sides < self._inner.stop)
+        spacings = numpy.maximum(1, is_inner * self._stood_for[sides] / numpy.maximum(1, self._sampled[sides]))
         # A value that repeats is no sample of others around it.
-        repeats = self._counts > self._spacings
-        share[repeats[cuts - 1] | repeats[cuts]] = 0.5
+        share = numpy.where((self._counts[sides] > spacings).any(axis=0), 0.5, spacings[0] / spacings.sum(axis=0))
         edges: Array = (below * (1 - share) + above * share).clip(below, numpy.nextafter(above, below))
         return edges
 
     def cuts(self, bins: int) -> Array:
         """Around zero, by the target, in the tails, and the rest by count."""
-        distinct = len(self._values)
-        if distinct <= bins:
-            return numpy.arange(1, distinct)
-        chosen = {0, distinct, *self._by_target(_BY_TARGET * bins // MOST_BINS)}
+        if self.distinct <= bins:
+            return numpy.arange(1, self.distinct)
+        chosen = [self._by_target(_BY_TARGET * bins // MOST_BINS), numpy.array([0, self.distinct])]
         if bins >= _FEWEST_BINS_TO_SET_ZERO_APART:
-            chosen |= {int(self._values.searchsorted(0)), int(self._values.searchsorted(0, "right"))}
+            chosen.append(self._values.searchsorted([0, numpy.nextafter(0, 1)]))
         below = _running(self._counts)
-        ranks = numpy.geomspace(1, max(1, below[-1] * _TAIL_SHARE), _BY_TAIL * bins // MOST_BINS).round()
-        chosen |= {*below.searchsorted(ranks).tolist(), *(below.searchsorted(below[-1] - ranks, "right") - 1).tolist()}
-        return _halve_the_fullest(
-            _running(self._counts / below[-1] + self._by_value(self._targets.weights)), chosen, bins
-        )
+        count = _BY_TAIL * bins // MOST_BINS
+        ranks = (max(1, below[-1] * _TAIL_SHARE) ** (numpy.arange(count) / max(1, count - 1))).round()
+        chosen += [below.searchsorted(ranks), below.searchsorted(below[-1] - ranks, "right") - 1]
+        ends, spans = _distinct(chosen), numpy.empty((bins, 2), numpy.int64)
+        spans[: len(ends) - 1, 0], spans[: len(ends) - 1, 1] = ends[:-1], ends[1:]
+        shares = _running(self._counts / below[-1] + self._weights)
+        self._loops.halve_the_fullest(shares, len(ends) - 1, spans, numpy.empty(bins))
+        return numpy.sort(spans[:, 0])[1:]
 
     def even_cuts(self, count: int) -> Array:
         """With about as many distinct values between each two."""
-        distinct = len(self._values)
-        count = min(count, distinct - 1)
-        return numpy.arange(1, count + 1) * distinct // (count + 1)
+        count = min(count, self.distinct - 1)
+        return numpy.arange(1, count + 1) * self.distinct // (count + 1)
+
+    def may_be_codes(self) -> bool:
+        """Whether its values are whole, or repeat. No test of one feature shows codes that matter beside another."""
+        trials = numpy.count_nonzero(self._targets.are_trials[self._rows])
+        # A few common values, such as zero, do not make the others codes.
+        common = numpy.partition(self._sampled, -MOST_BINS // 2)[-MOST_BINS // 2 :].sum()
+        uncommon = (len(self._rows) - common) * trials / max(1, len(self._rows))
+        return self._is_whole() or bool(uncommon > _ROWS_OF_A_CODE * numpy.count_nonzero(self._sampled))
+
+    def wide_edges(self, cuts: Array, bins: int) -> Array:
+        if self._is_whole() and self._values[-1] - self._values[0] < bins:  # The survey may have missed some.
+            return numpy.arange(self._values[0], self._values[-1]) + 0.5
+        return self.edges_at(_distinct([cuts, self.even_cuts(bins - 1 - len(cuts) * (self.distinct > bins))]))
 
     def finer_cuts_needed(self, cuts: Array, may_hide: float) -> int:
         """How many more it takes to show what these hide of the target, as far as the sample can tell."""
-        if len(cuts) >= len(self._values) - 1:
-            return 0
-        targets = self._targets
-        are_trials = targets.are_trials[self._rows]
-        rows = self._rows[are_trials]
-        channels, amounts = targets.channels.take(rows, 1).ravel(), targets.amounts.take(rows, 1).ravel()
-        total, squares, fourths = (
-            numpy.bincount(channels, each, targets.count) for each in (amounts, amounts**2, (amounts**2) ** 2)
-        )
-        size = max(1, len(rows))
-        whole = (squares - total**2 / size).clip(min=1e-9 * squares + 1e-100)
-
-        def unexplained(count: int) -> Array:
-            """By channel, the share of the variance that lies within the bins, with that many more cuts."""
-            bins = self._bins(numpy.append(cuts, self.even_cuts(count)))[are_trials]
-            counts = numpy.bincount(bins, minlength=1)
-            between = (targets.sums(rows, bins, len(counts), 1.0) ** 2 / counts.clip(min=1)[:, None]).sum(axis=0)
-            shares: Array = (squares - between) / whole * (size - 1) / max(1, size - int(numpy.count_nonzero(counts)))
-            return shares
-
-        count, most = 0, min(len(self._values) - 1, size // 2)
-        finest = unexplained(most)
-        # A channel that rests on a few rows is explained by any bins that happen to set those apart.
-        doubt = math.sqrt(2 * most / (size - most) / size) + numpy.sqrt(fourths) / whole
-        is_hidden = unexplained(0) - finest > may_hide + _DEVIATIONS * doubt
-        # Yet many bins whose rows agree are evidence, however few of the table's rows they hold.
-        agreement = self._agreement(cuts, self.even_cuts(most)) / whole
-        is_hidden |= agreement.sum(axis=0) > may_hide + _DEVIATIONS * numpy.sqrt((agreement**2).sum(axis=0))
-        while is_hidden.any() and count < most and (not count or (unexplained(count) - finest > may_hide).any()):
-            count = min(most, 2 * count or MOST_BINS - 1)
+        count, most = 0, min(self.distinct - 1, len(self._rows) // 2)
+        hidden, doubt = self._hidden_by(cuts)
+        if (hidden > may_hide + _DEVIATIONS * doubt).any():
+            while count < most and (not count or (hidden > may_hide + doubt).any()):
+                count = min(most, 2 * count or MOST_BINS - 1)
+                hidden, doubt = self._hidden_by(_distinct([cuts, self.even_cuts(count)]))
         return count
 
-    def _agreement(self, cuts: Array, further: Array) -> Array:
-        """By finer bin and channel, the variation that its rows share. Only pairs count, so no row explains itself."""
-        targets, all_cuts = self._targets, numpy.union1d(cuts, further)
-        are_trials = targets.are_trials[self._rows]
-        rows, bins, bin_count = self._rows[are_trials], self._bins(all_cuts)[are_trials], len(all_cuts) + 1
-        counts = numpy.bincount(bins, minlength=bin_count)[:, None]
-        sums, squares = (targets.sums(rows, bins, bin_count, each) for each in (1.0, targets.amounts.take(rows, 1)))
-        firsts = numpy.append(0, all_cuts.searchsorted(cuts) + 1)
-        usual_means = numpy.add.reduceat(sums, firsts) / numpy.add.reduceat(counts, firsts).clip(min=1)
-        means = usual_means.repeat(numpy.diff(firsts, append=bin_count), axis=0)
-        products = (sums - counts * means) ** 2 - (squares - 2 * means * sums + counts * means**2)
-        shared: Array = products / (counts - 1).clip(min=1)
-        return shared
+    def _is_whole(self) -> bool:
+        """Larger floats are whole whatever they stand for."""
+        values = self._values
+        return bool(max(-values[0], values[-1]) < 2**31 and (values == values.round()).all())
 
-    def _by_target(self, count: int) -> list[int]:
+    def _hidden_by(self, cuts: Array) -> tuple[Array, Array]:
+        """By channel, the part of the variance that neighbours in a bin share, and its deviation by chance."""
+        targets, found = self._targets, numpy.zeros((2, self._targets.count))
+        starts = self._starts[numpy.concatenate([[0], cuts, [self.distinct]])]
+        trials = targets.channels, targets.amounts, targets.are_trials
+        self._loops.add_agreement(self._rows, starts, trials, numpy.empty((3, targets.count)), found)
+        return found[0] / targets.variations, numpy.sqrt(found[1]) / targets.variations
+
+    def _by_target(self, count: int) -> Array:
         """The cuts of a tree on this feature alone, grown best first."""
-        targets = self._targets
-        spread = numpy.linspace(0, 1, _CANDIDATES)
-        influence = _running(self._by_value(targets.influences))
-        telling = influence.searchsorted(spread * influence[-1]).clip(1, len(self._values))
-        places = numpy.unique(numpy.concatenate([(spread * len(self._values)).astype(int), telling - 1, telling]))
-        bins, weights = self._bins(places[1:-1]), targets.weights[self._rows]
-        below = _running(numpy.bincount(bins, weights, len(places) - 1))
-        sums = _running(targets.sums(self._rows, bins, len(places) - 1, weights))
-        best: list[tuple[float, int, int, int]] = []
-
-        def offer(first: int, end: int) -> None:
-            left, right = below[first + 1 : end] - below[first], below[end] - below[first + 1 : end]
-            left_sums, right_sums = sums[first + 1 : end] - sums[first], sums[end] - sums[first + 1 : end]
-            contrasts = ((left_sums * right[:, None] - right_sums * left[:, None]) ** 2).sum(axis=1)
-            sizes = left * right * (left + right)
-            gains = contrasts / numpy.where(sizes > 0, sizes, math.inf)
-            if gains.max(initial=0) > 0:
-                heapq.heappush(best, (-gains.max(), first + 1 + int(gains.argmax()), first, end))
-
-        offer(0, len(places) - 1)
-        chosen: list[int] = []
-        while best and len(chosen) < count:
-            _, cut, first, end = heapq.heappop(best)
-            chosen.append(int(places[cut]))
-            offer(first, cut)
-            offer(cut, end)
+        targets, influence = self._targets, _running(self._influences)
+        telling = influence.searchsorted(_CANDIDATES * influence[-1]).clip(1, self.distinct)
+        places = _distinct([(_CANDIDATES * self.distinct).astype(int), telling - 1, telling])
+        sums, spans = numpy.zeros((len(places), targets.count + 1)), numpy.empty((count + 1, 3), numpy.int64)
+        weighted = targets.channels, targets.amounts, targets.weights
+        self._loops.running_sums(self._rows, self._starts[places], weighted, sums)
+        chosen: Array = places[spans[: self._loops.cut_by_target(sums, spans, numpy.empty(count + 1)), 0]]
         return chosen
 
-    def _bins(self, cuts: Array) -> Array:
-        """Of the sample's rows that have a value."""
-        bins: Array = numpy.bincount(cuts, minlength=len(self._values)).cumsum()[self._places]
-        return bins
 
-    def _by_value(self, amounts: Array | None) -> Array:
-        return numpy.bincount(self._places, None if amounts is None else amounts[self._rows], len(self._values))
-
-
-def _halve_the_fullest(below: Array, given: set[int], bins: int) -> Array:
-    """`given` has both ends too. Unlike quantiles, this uses every bin, and leaves a common value alone in its own."""
-    chosen = sorted(given)
-    fullest: list[tuple[float, int, int]] = []
-
-    def offer(first: int, end: int) -> None:
-        if end - first > 1:
-            heapq.heappush(fullest, (below.item(first) - below.item(end), first, end))
-
-    for first, end in zip(chosen, chosen[1:]):
-        offer(first, end)
-    while len(chosen) <= bins:
-        _, first, end = heapq.heappop(fullest)
-        cut = min(max(int(below.searchsorted((below.item(first) + below.item(end)) / 2)), first + 1), end - 1)
-        chosen.append(cut)
-        offer(first, cut)
-        offer(cut, end)
-    return numpy.array(sorted(chosen)[1:-1], int)
+def _distinct(arrays: list[Array]) -> Array:
+    """`numpy.unique` hashes whole numbers first, which takes ten times as long."""
+    ordered = numpy.sort(numpy.concatenate(arrays))
+    found: Array = ordered[numpy.append(True, ordered[1:] != ordered[:-1])]
+    return found
 
 
 def _running(amounts: Array) -> Array:
     """The sum before each, and then that of all."""
-    return numpy.concatenate([numpy.zeros((1, *amounts.shape[1:])), amounts.cumsum(axis=0)])
+    sums = numpy.zeros(len(amounts) + 1)
+    amounts.cumsum(out=sums[1:])
+    return sums

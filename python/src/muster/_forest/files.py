@@ -44,6 +44,7 @@ class File(NamedTuple):
     url: str
     number: int
     digest: bytes
+    row_count: int
     columns: Columns
     #: The class of each of its own labels, in their order.
     class_numbers: Array | None
@@ -67,19 +68,22 @@ class Files:
         partitions, unusable = partitions_among(located, columns.special)
         columns = columns._replace(partitions=partitions)
         occasion = os.urandom(8)  # The files may have changed since an earlier call read them.
-        contents = list(crew.map(_contents_of, (columns, occasion), located[:1]))
+        contents = list(crew.map_in_bundles(_contents_of, (columns, occasion), located))
         self.features = contents[0].features
         if left_out := [name for name in unusable if name not in self.features]:
             warnings.warn(
                 f"the partitions {left_out} are left out, as not every shard has a number there", stacklevel=2
             )
         columns = columns._replace(features=self.features)
-        contents += crew.map(_contents_of, (columns, occasion), located[1:])
+        # Those with other columns than the first, or in another order, are read again and judged by its.
+        others = [k for k, own in enumerate(contents) if own.features != self.features]
+        for k, own in zip(others, crew.map_in_bundles(_contents_of, (columns, occasion), [located[k] for k in others])):
+            contents[k] = own
         if skipped := sorted(set.intersection(*(own.row_numbers for own in contents))):
             warn_of_row_numbers(skipped)
             self.features = tuple(name for name in self.features if name not in skipped)
             columns = columns._replace(features=self.features, skipped=tuple(skipped))
-            contents = list(crew.map(_contents_of, (columns, occasion), located))
+            contents = list(crew.map_in_bundles(_contents_of, (columns, occasion), located))
         self.classes: Array | None = None
         numbers: list[Any] = [None] * len(urls)
         summaries = [own.summary for own in contents]
@@ -88,11 +92,17 @@ class Files:
             self.classes, numbers = classes_of(labels, located, columns.label)
             summaries = list(map(Summary.renumbered, summaries, numbers))
         self.summary = Summary.together(summaries)
-        self.shards = [File(url, k, contents[k].digest, columns, numbers[k]) for k, url in enumerate(located)]
+        self.shards = [
+            File(url, k, own.digest, own.summary.row_count, columns, numbers[k])
+            for k, (url, own) in enumerate(zip(located, contents))
+        ]
 
 
 def survey_of(table: Summary, file: File) -> Survey:
-    """The file's contents salt its tickets, so that the files' order cannot matter and equal rows are drawn apart."""
+    """For a table that no worker holds.
+
+    The file's contents salt its tickets, so that equal rows are drawn apart, and the files' order cannot matter.
+    """
     rows = file.rows()
     tickets = Lots.of(rows, 0, int.from_bytes(file.digest[:8], "little")).tickets
     # Twice its share, since all that a file sends passes through the driver.
@@ -114,7 +124,7 @@ def _contents_of(terms: tuple[Columns, bytes], url: str) -> _Contents:
 
 
 def _digest(rows: Rows) -> bytes:
-    return b"".join(hashlib.sha256(array.data).digest()[:8] for array in rows if array is not None)
+    return b"".join(hashlib.sha256(array.T.data).digest()[:8] for array in rows if array is not None)
 
 
 def _read(url: str, columns: Columns) -> tuple[tuple[str, ...], set[str], Labels | None, Rows]:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import time
 from collections.abc import Mapping, Sequence
 from functools import cache
 from typing import Any, Callable, NamedTuple
@@ -12,10 +11,9 @@ from .. import worker
 from .._client import Client
 from .._handle import Blocking
 from .._objects import Map
-from .._run.board import patiently
-from .._run.serving import MARGIN, current_worker
 from .._tasks import Task, Tasks
 from .binning import Binned, Binning
+from .crew import run_while_there_is_time
 from .recipe import Recipe
 from .rows import Array, Lots, Rows
 from .sapling import Sapling
@@ -127,36 +125,13 @@ def work_on_pass(plan: Plan, number: int) -> None:
                 task.map(plan.decisions(client, number).name).set(str(tree), sapling.decide(totals))
         plan.totals(task, number, task.index).delete()
 
-    if _run_while_there_is_time(plan.counting(client, number), count):
-        _run_while_there_is_time(plan.splitting(client, number), split)
+    if run_while_there_is_time(plan.counting(client, number), count):
+        run_while_there_is_time(plan.splitting(client, number), split)
     if grove.cache_info().currsize and (kept := grove()):
         _latest[:] = [kept]
-
-
-def _run_while_there_is_time(tasks: Tasks[Blocking], body: Callable[[Task], None]) -> bool:
-    """Says whether all are done. A pass may outlast any number of short-lived workers."""
-    longest, has_left = 0.0, False
-
-    def timed(task: Task) -> None:
-        nonlocal longest, has_left
-        start = time.monotonic()
-        body(task)
-        longest = max(longest, time.monotonic() - start)
-        if worker.seconds_left() < longest * MARGIN:
-            has_left = True
-            task.leave()
-
-    patiently(tasks.run, timed)
-    return not has_left
 
 
 def load_kernels(recipe: Recipe, binning: Binning, rows: Rows) -> None:
     """Has a worker load or compile its loops while the driver prepares the shards."""
     sapling = Sapling(recipe, binning, 0, 1, 1)
     sapling.decide(sapling.count(0, binning.apply(rows, Lots.of(rows, binning.least_weight))))
-
-
-def fetch(pickled: list[Any]) -> Binned:
-    """A shard that the driver has shared. Among a call's arguments, every worker would fetch every one."""
-    shard: Binned = current_worker().attempts.fetch(pickled)
-    return shard

@@ -1,4 +1,4 @@
-"""The driver's part in growing a forest level by level."""
+"""The driver's part in growing a forest level by level, on a table that no worker can hold."""
 
 from __future__ import annotations
 
@@ -8,23 +8,20 @@ from concurrent.futures import FIRST_COMPLETED, BrokenExecutor, wait
 from functools import partial
 from typing import Any, Callable
 
-import joblib
-
-from .._errors import MusterError, OutcomeUnknownError, Status
+from .._errors import MusterError, Status
 from .._run.board import patiently
 from .._run.pickling import Shared
 from .._run.run import Run
 from .._run.threads import map_on_threads
-from . import grove
+from . import grove, shelf
 from .binning import Binned, Binning
-from .crew import Crew
+from .crew import FORESTS, Crew, has_no_answer
 from .grove import Grove, Plan, work_on_pass
 from .recipe import Recipe
-from .rows import Lots, Rows, part_of
+from .rows import THREADS, Lots, Rows, even_slices, part_of
 from .sapling import Sapling
 
 _TREES_TOGETHER = 32
-_THREADS = 8
 _LEAST_PASS_BYTES = 4 << 20
 _FEWEST_SHARD_ROWS = 20_000
 _MOST_SHARD_ROWS = 500_000
@@ -40,21 +37,18 @@ class Levels:
         total, run = len(rows.targets), self._crew.run
         # Each shard sends whole histograms, so more of them than there are workers would only add bytes.
         count = max(min(self._crew.size, total // _FEWEST_SHARD_ROWS), -(-total // _MOST_SHARD_ROWS))
-        if run is not None:
-            for _ in range(min(count, run.workers)):
-                run.executor.submit(grove.load_kernels, self._recipe, self._binning, part_of(rows, slice(2)))
+        self._crew.prepare(count, grove.load_kernels, self._recipe, self._binning, part_of(rows, slice(2)))
         shares: list[Shared] = []
 
-        def prepare(number: int) -> Callable[[], Binned]:
-            part = slice(total * number // count, total * (number + 1) // count)
+        def prepare(part: slice) -> Callable[[], Binned]:
             binned = self._binning.apply(part_of(rows, part), lots.part(part))
             if run is None:
                 return lambda: binned
             shares.append(shared := run.share(binned))
-            return partial(grove.fetch, shared.pickled)
+            return partial(shelf.fetch, shared.pickled)
 
         try:
-            yield from self.grow(map_on_threads("muster-forest", _THREADS, prepare, range(count)), on_pass)
+            yield from self.grow(map_on_threads("muster-forest", THREADS, prepare, even_slices(total, count)), on_pass)
         finally:
             while run is not None and shares:
                 run._unshare(shares.pop())
@@ -108,8 +102,8 @@ class _Job:
 
     def __init__(self, run: Run, plan: Plan) -> None:
         self._run = run
-        self._names = run.client.map("run/forests")
-        self.fingerprint = run.executor._numbered(joblib.hash(plan, "sha1"))
+        self._names = run.client.map(FORESTS)
+        self.fingerprint = Crew(run).fingerprint(plan)
         fresh = f"run/forest/{uuid.uuid4().hex[:12]}"  # A set is done only once, and an equal forest may follow.
         self.name = patiently(self._names.put_if_absent, self.fingerprint, fresh) or fresh
         self._passes: list[tuple[Plan, int]] = []
@@ -144,10 +138,10 @@ class _Job:
         calls = min(self._run.workers or len(plan.shards), len(plan.shards))
         submit: Callable[..., Any] = self._run.executor.submit
         try:
-            futures = map_on_threads("muster-forest", _THREADS, partial(submit, work_on_pass, shared), [number] * calls)
+            futures = map_on_threads("muster-forest", THREADS, partial(submit, work_on_pass, shared), [number] * calls)
         finally:
             self._run._unshare(shared)
         for future in wait(futures, return_when=FIRST_COMPLETED).done:
             error = future.exception()
-            if error is not None and not (isinstance(error, OutcomeUnknownError) and error.status is Status.NO_ANSWER):
+            if error is not None and not has_no_answer(error):
                 raise error

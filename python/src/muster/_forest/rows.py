@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import os
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -15,6 +16,8 @@ Array = NDArray[Any]
 MOST_COPIES = 16
 #: The most often that one copy is drawn.
 MOST_DRAWS = 8
+#: With which a driver prepares a table.
+THREADS = min(8, os.cpu_count() or 1)
 
 _POISSON = numpy.searchsorted(
     numpy.cumsum([math.exp(-1) / math.factorial(k) for k in range(MOST_DRAWS)]), (numpy.arange(4096) + 0.5) / 4096
@@ -45,15 +48,14 @@ class Lots(NamedTuple):
 
     @staticmethod
     def of(rows: Rows, least_weight: float, salt: int = 0) -> Lots:
-        copies, hashes = rows.copies(), Lots.hashes_of(rows, salt)
-        # The copies of equal rows are numbered on from each other, so that each is drawn by itself.
-        order = hashes.argsort(kind="stable")
-        before = copies[order].cumsum(dtype=numpy.uint64) - copies[order]
-        begins_run = numpy.diff(hashes[order], prepend=hashes[order[:1]]) != 0
-        hashes[order] += before - numpy.maximum.accumulate(before * begins_run)
+        return Lots.with_tickets(rows, least_weight, tickets_for(Lots.hashes_of(rows, salt), rows.copies()))
+
+    @staticmethod
+    def with_tickets(rows: Rows, least_weight: float, tickets: Array) -> Lots:
+        copies = rows.copies()
         if rows.weights is None or not least_weight:
-            return Lots(hashes, copies, None)
-        return Lots(hashes, copies, numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1))
+            return Lots(tickets, copies, None)
+        return Lots(tickets, copies, numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1))
 
     @staticmethod
     def hashes_of(rows: Rows, salt: int = 0) -> Array:
@@ -79,11 +81,28 @@ class Lots(NamedTuple):
         return shares if self.chances is None else shares / self.chances
 
 
+def tickets_for(hashes: Array, copies: Array) -> Array:
+    """The copies of equal rows are numbered on from each other, so that each is drawn by itself."""
+    ordered = numpy.sort(hashes)
+    if (ordered[1:] != ordered[:-1]).all():
+        return hashes
+    order, tickets = hashes.argsort(kind="stable"), hashes.copy()
+    before = copies[order].cumsum(dtype=numpy.uint64) - copies[order]
+    tickets[order] += before - numpy.maximum.accumulate(before * (numpy.diff(ordered, prepend=ordered[:1]) != 0))
+    return tickets
+
+
+def even_slices(total: int, count: int) -> list[slice]:
+    return [slice(total * number // count, total * (number + 1) // count) for number in range(count)]
+
+
 def part_of(rows: Rows, which: Array | slice) -> Rows:
     return Rows(rows.features[which], rows.targets[which], None if rows.weights is None else rows.weights[which])
 
 
 def joined(parts: Sequence[Rows]) -> Rows:
+    if len(parts) == 1:
+        return parts[0]
     features, targets, weights = zip(*parts)
     all_weights = None if weights[0] is None else numpy.concatenate(weights)
     return Rows(numpy.concatenate(features), numpy.concatenate(targets), all_weights)

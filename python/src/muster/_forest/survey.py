@@ -18,7 +18,7 @@ SAMPLE_ROWS = 100_000
 EXTREMES = 1024
 #: A wide table's sample has fewer rows.
 _SAMPLE_CELLS, _FEWEST_SAMPLE_ROWS = 1 << 25, 10_000
-_ROWS_AT_ONCE = 1 << 15
+ROWS_AT_ONCE = 1 << 15
 
 
 class Survey(NamedTuple):
@@ -39,9 +39,9 @@ class Survey(NamedTuple):
         chosen = numpy.flatnonzero(scramble(scramble(tickets)) >> 11 < chances * 2.0**53)
         extremes = min(extremes, len(chances) + 1)  # An infinity at the end shows that no row is left out.
         lowest = negated_highest = numpy.full((table.feature_count, extremes), numpy.inf, numpy.float32)
-        for start in range(0, len(chances), _ROWS_AT_ONCE):
-            part = slice(start, start + _ROWS_AT_ONCE)
-            columns = numpy.ascontiguousarray(rows.features[part][chances[part] > 0].T)
+        for start in range(0, len(chances), ROWS_AT_ONCE):
+            part = slice(start, start + ROWS_AT_ONCE)
+            columns = (rows.features[part] if chances[part].all() else rows.features[part][chances[part] > 0]).T
             lowest, negated_highest = _least(extremes, lowest, columns), _least(extremes, negated_highest, -columns)
         return Survey(part_of(rows, chosen), chances[chosen], numpy.sort(lowest), numpy.sort(negated_highest))
 
@@ -89,5 +89,8 @@ def _chances(rows: Rows, table: Summary) -> Array:
 
 def _least(count: int, kept: Array, more: Array) -> Array:
     """Of each row. Gaps sort last, so they never displace what is kept."""
-    both = numpy.hstack([kept, more])
-    return both if both.shape[1] <= count else numpy.partition(both, count - 1)[:, :count].copy()
+    both = numpy.empty((len(kept), kept.shape[1] + more.shape[1]), numpy.float32)
+    numpy.concatenate([kept, more], axis=1, out=both)
+    if both.shape[1] > count:
+        both.partition(count - 1)
+    return both[:, :count].copy()

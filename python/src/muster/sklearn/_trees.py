@@ -1,4 +1,4 @@
-"""scikit-learn's trees: grown by its own code, made from saplings, and tried on the rows that they did not draw."""
+"""scikit-learn's trees: grown by its own code, or made from those that grew on bins."""
 
 from __future__ import annotations
 
@@ -10,12 +10,13 @@ from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
 from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
 
 from .._forest.binning import Binning
-from .._forest.recipe import Recipe
+from .._forest.out_of_bag import PlainTree
+from .._forest.recipe import FEATURE, GAPS_GO_LEFT, LEFT_CHILD, Recipe
 from .._forest.rows import Array, Lots, Rows
 
 if TYPE_CHECKING:
-    from .._forest.files import File
     from .._forest.sapling import Sapling
+    from .._forest.table import Tree as BinnedTree
 
 
 def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:
@@ -30,39 +31,35 @@ def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any
     return trees
 
 
-def from_sapling(sapling: Sapling, recipe: Recipe, binning: Binning, sample: Rows) -> Any:
-    columns, last_left_bins, gaps_go_left, left_children = sapling.splits.T
-    is_leaf = columns < 0
-    weights, predictions, impurities = binning.describe(sapling.sums)
+def from_bins(grown: BinnedTree | Sapling, recipe: Recipe, binning: Binning, sample: Rows) -> Any:
+    columns, last_left_bins, gaps_go_left, left_children = grown.splits.T
+    is_leaf, sums = columns < 0, grown.sums
+    weights, predictions, impurities = binning.describe(sums)
     if not weights[0]:  # It has drawn no row, so there are so few that the sample has them all.
-        return _stump(recipe, sapling.seed, sample)
+        return _stump(recipe, grown.seed, sample)
     nodes = numpy.zeros(len(columns), NODE_DTYPE)
     nodes["left_child"] = numpy.where(is_leaf, TREE_LEAF, left_children)
     nodes["right_child"] = numpy.where(is_leaf, TREE_LEAF, left_children + 1)
     nodes["feature"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.features[columns])
-    nodes["threshold"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.edges[columns, last_left_bins])
+    nodes["threshold"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.thresholds(columns, last_left_bins))
     nodes["missing_go_to_left"] = gaps_go_left > 0
     nodes["impurity"], nodes["weighted_n_node_samples"] = impurities, weights
-    nodes["n_node_samples"] = sapling.sums[:, -1] if binning.counts_draws else numpy.ceil(weights.clip(max=2**62))
-    return _fitted(recipe, sapling.seed, sample.features.shape[1], sapling.depth, nodes, predictions)
+    nodes["n_node_samples"] = sums[:, -1] if binning.rule.counts_draws else numpy.ceil(weights.clip(max=2**62))
+    return _fitted(recipe, grown.seed, sample.features.shape[1], grown.depth, nodes, predictions)
 
 
-def out_of_bag(trees: Sequence[Any], rows: Rows, lots: Lots) -> Array:
-    """For each row, the mean prediction of the trees that did not draw it, or NaN."""
-    totals = numpy.zeros((len(rows.targets), trees[0].tree_.value.shape[2]))
-    votes = numpy.zeros((len(totals), 1))
-    for tree in trees:
-        left_out = numpy.flatnonzero(lots.draws(tree.random_state) == 0)
-        totals[left_out] += tree.tree_.value[tree.tree_.apply(rows.features[left_out]), 0]
-        votes[left_out] += 1
-    means: Array = totals / numpy.where(votes, votes, numpy.nan)
-    return means
+def predict(tree: Any, features: Array) -> Array:
+    predictions: Array = tree.tree_.value[tree.tree_.apply(features), 0]
+    return predictions
 
 
-def out_of_bag_in_file(forest: tuple[Recipe, Sequence[Any]], file: File) -> tuple[Array, Array]:
-    recipe, trees = forest
-    rows = file.rows()
-    return out_of_bag(trees, rows, Lots.of(rows, recipe.least_weight, file.number)), rows.targets
+def plain(tree: Any) -> PlainTree:
+    """Of one that grew on bins."""
+    own = tree.tree_
+    splits = numpy.zeros((own.node_count, 4), numpy.int32)
+    splits[:, FEATURE], splits[:, GAPS_GO_LEFT] = own.feature, own.missing_go_to_left
+    splits[:, LEFT_CHILD] = own.children_left
+    return PlainTree(tree.random_state, splits, own.threshold.copy(), own.value[:, 0])
 
 
 def _stump(recipe: Recipe, seed: int, rows: Rows) -> Any:

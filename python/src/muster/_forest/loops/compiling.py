@@ -1,0 +1,99 @@
+"""How the loops are compiled and cached, and two instructions that Numba has no name for."""
+
+from __future__ import annotations
+
+import hashlib
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Callable, TypeVar, cast
+
+import numba
+from llvmlite import ir
+from numba.core.caching import CompileResultCacheImpl, FunctionCache
+from numba.extending import intrinsic
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+#: Numba notices only a change to a loop's own file, and not one to the loops that it calls.
+_SOURCES = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(Path(__file__).parent.glob("*.py"))))).hexdigest()
+#: Without Numba's runtime, passing an array counts no references.
+_OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
+
+
+def _even_if_read_only(locator: type) -> type:
+    return type(locator.__name__, (locator,), {"ensure_cache_path": lambda _: None})
+
+
+class _Folders(CompileResultCacheImpl):  # type: ignore[misc]
+    """Numba's first choice is the user's folder, which may have been filled when an image was built."""
+
+    _users, *_others = CompileResultCacheImpl._locator_classes
+    _locator_classes = (_even_if_read_only(_users), *_others, *map(_even_if_read_only, _others))
+
+
+class _Cache(FunctionCache):  # type: ignore[misc]
+    """It only saves time, so no fault of it fails a call.
+
+    Numba neither syncs nor locks its files, so a power cut can empty one, and two writers can mix theirs up.
+    """
+
+    _impl_class = _Folders
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        try:
+            loaded = super().load_overload(sig, target_context)
+        except Exception:  # Unpickling damaged bytes can raise anything.
+            with suppress(OSError):
+                self.flush()
+            return None
+        return loaded if loaded is not None and loaded.signature.args == tuple(sig) else None
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        with suppress(Exception):  # It reads the index first, which may be damaged and beyond repair.
+            Path(self.cache_path).mkdir(parents=True, exist_ok=True)
+            super().save_overload(sig, data)
+
+    def _index_key(self, sig: Any, codegen: Any) -> Any:
+        return super()._index_key(sig, codegen), _SOURCES
+
+
+def compiled(function: F) -> F:
+    """For a loop that Python calls."""
+    loop = numba.njit(**_OPTIONS)(function)
+    loop._cache = _Cache(function)
+    return cast(F, loop)
+
+
+def inlined(function: F) -> F:
+    """For a step that only loops call."""
+    return cast(F, numba.njit(**_OPTIONS, forceinline=True, no_cpython_wrapper=True)(function))
+
+
+def _address(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    """Of the byte that an array and an index name."""
+    return builder.gep(context.make_array(signature.args[0])(context, builder, arguments[0]).data, [arguments[1]])
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def prefetch(_: Any, array: Any, index: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        address, word = _address(context, builder, signature, arguments), ir.IntType(32)
+        kind = ir.FunctionType(ir.VoidType(), [address.type, word, word, word])
+        function = builder.module.declare_intrinsic("llvm.prefetch", [address.type], kind)
+        builder.call(function, [address, word(0), word(3), word(1)])
+
+    return numba.void(array, index), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def take_marks(_: Any, array: Any, index: Any) -> Any:
+    """Clears 64 bytes, and gives a bit for each that was not zero."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        zeros = ir.Constant(ir.VectorType(ir.IntType(8), 64), None)
+        address = builder.bitcast(_address(context, builder, signature, arguments), zeros.type.as_pointer())
+        are_marked = builder.icmp_unsigned("!=", builder.load(address, align=1), zeros)
+        builder.store(zeros, address, align=1)
+        return builder.bitcast(are_marked, ir.IntType(64))
+
+    return numba.uint64(array, index), emit

@@ -1,0 +1,157 @@
+"""All that decides a node: whether it splits, which columns it tries, and which cut is best.
+
+It depends only on the node's path and on sums of whole amounts, so every order of growing gives the same tree.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+from numba import int64, uint64
+
+from ..recipe import Rule
+from ..rows import Array
+from .compiling import compiled, inlined
+
+#: The share of a mean square that the floats' own rounding can leave in a variance.
+_FLOAT_NOISE = 2e-15
+#: Every cut has a higher merit.
+NO_MERIT = -1.0
+
+
+@inlined
+def _mixed(key: Any) -> Any:
+    key = (uint64(key) + uint64(0x9E3779B97F4A7C15)) * uint64(0xD6E8FEB86659FD93)
+    key = (key ^ (key >> uint64(32))) * uint64(0x9E3779B97F4A7C15)
+    return key ^ (key >> uint64(32))
+
+
+@inlined
+def child_key(key: int, is_right: int) -> Any:
+    """A root's key is its tree's seed."""
+    return int64(_mixed(_mixed(key) - uint64(1 + is_right)))
+
+
+@inlined
+def shuffle(order: Array, key: int, first: int, end: int) -> None:
+    """Settles those ranks of a node's order, which begins as 0, 1, 2 and has the earlier ranks settled."""
+    start = _mixed(key)
+    for rank in range(first, end):
+        chance = _mixed(start + uint64(rank)) >> uint64(32)
+        other = uint64(rank) + (chance * uint64(len(order) - rank) >> uint64(32))
+        order[uint64(rank)], order[other] = order[other], order[uint64(rank)]
+
+
+@inlined
+def unshuffle(order: Array, end: int) -> None:
+    for rank in range(end):
+        own = order[uint64(rank)]
+        moved = own if own >= end else rank
+        order[uint64(moved)], order[uint64(rank)] = moved, rank
+
+
+@inlined
+def _from_digits(sums: Array, first: int, count: int, base: float) -> float:
+    amount = 0.0
+    for channel in range(first + count - 1, first, -1):
+        amount = (amount + sums[uint64(channel)]) / base
+    return amount + float(sums[uint64(first)])
+
+
+@inlined
+def _moments(sums: Array, rule: Rule) -> tuple[float, float]:
+    """A regression's mean and variance. The variance is zero if rounding could explain it."""
+    weight = max(sums[0], 1)
+    mean = _from_digits(sums, 1, rule.sum_digits, rule.base) / weight
+    square = _from_digits(sums, 1 + rule.sum_digits, rule.square_digits, rule.base) / weight
+    variance = square - mean * mean
+    return mean, variance if variance > rule.finest_variance + _FLOAT_NOISE * square else 0.0
+
+
+@inlined
+def may_split(sums: Array, depth: int, rule: Rule) -> bool:
+    if depth >= rule.max_depth or (rule.counts_draws and sums[-1] < rule.draws_to_split):
+        return False
+    if not rule.classes:
+        return _moments(sums, rule)[1] > 0
+    present = 0
+    for channel in range(rule.classes):
+        present += sums[uint64(channel)] > 0
+    return present > 1
+
+
+@inlined
+def best_cut(
+    histogram: tuple[Array, int, int], filled: Array, whole: Array, left: Array, rule: Rule, best: float
+) -> tuple[float, int, bool]:
+    """One column's cut with the highest merit, if that is above `best`: its merit, last left bin, and side for gaps.
+
+    Of equal cuts the first wins: by the node's order of columns, then with gaps on the right, then by bin.
+
+    `histogram` has the sums bin after bin, how many each bin has, and the bin of gaps. `filled` lists the bins that
+    have rows, in ascending order. `left` is room for the channels that tell a merit, which may leave out the classes
+    that the node lacks. Those channels come first in `whole` and in a bin, and any count of draws comes last.
+    """
+    sums, stride, gap = histogram
+    width, last_left, gaps_left = len(left), 0, False
+    has_gaps = filled[-1] == gap
+    count = len(filled) - has_gaps
+    for gaps_go_left in range(1 + has_gaps):
+        for channel in range(width):
+            left[uint64(channel)] = sums[uint64(gap * stride + channel)] if gaps_go_left else 0
+        draws = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
+        first, second, found, is_left_heavier = left[0], left[1], -1, False
+        for place in range(count - 1 + has_gaps - gaps_go_left):
+            at = filled[uint64(place)] * stride
+            if rule.classes > 2:
+                left_weight = right_weight = 0
+                left_squares = right_squares = 0.0
+                for channel in range(width):
+                    own = left[uint64(channel)] + sums[uint64(at + channel)]
+                    left[uint64(channel)], rest = own, whole[uint64(channel)] - own
+                    left_weight, left_squares = left_weight + own, left_squares + float(own) * float(own)
+                    right_weight, right_squares = right_weight + rest, right_squares + float(rest) * float(rest)
+                merit = left_squares / left_weight + right_squares / right_weight
+            else:
+                # Gini's gain for two classes is the squared error's gain for the second one's share.
+                first, second = first + sums[uint64(at)], second + sums[uint64(at + 1)]
+                left_weight, right_weight = first, whole[0] - first
+                left_sum, right_sum = float(second), float(whole[1] - second)
+                if width > 2:
+                    left_rest = right_rest = 0.0
+                    for channel in range(width - 1, 1, -1):
+                        left[uint64(channel)] += sums[uint64(at + channel)]
+                        left_rest = (left_rest + left[uint64(channel)]) / rule.base
+                        right_rest = (right_rest + (whole[uint64(channel)] - left[uint64(channel)])) / rule.base
+                    left_sum, right_sum = left_sum + left_rest, right_sum + right_rest
+                contrast = left_sum * right_weight - right_sum * left_weight
+                if rule.classes:
+                    left_weight, right_weight = left_weight + second, right_weight + whole[1] - second
+                merit = contrast * contrast / (float(left_weight) * float(right_weight))
+            if rule.draws_in_leaf > 1:
+                draws += sums[uint64(at + stride - 1)]
+                if min(draws, whole[-1] - draws) < rule.draws_in_leaf:
+                    continue
+            if merit > best:
+                best, found, is_left_heavier = merit, place, left_weight > right_weight
+        if found >= 0:
+            # Midway across the empty bins, as an exact tree cuts midway between values. Or else only gaps go right.
+            last_left = (filled[found] + filled[found + 1] - 1) // 2 if found + 1 < count else gap - 1
+            # Where training saw no gap, one goes with most of the weight.
+            gaps_left = gaps_go_left == 1 if has_gaps else is_left_heavier
+    return best, last_left, gaps_left
+
+
+@compiled
+def describe(sums: Array, rule: Rule, weights: Array, predictions: Array, impurities: Array) -> None:
+    """Fills in the last three for the nodes with these sums, in the units of the amounts."""
+    for node in range(len(sums)):
+        weight = 0
+        for channel in range(max(rule.classes, 1)):
+            weight += sums[node, channel]
+        weights[node], impurities[node] = weight, 1
+        for channel in range(rule.classes):
+            predictions[node, channel] = share = sums[node, channel] / max(weight, 1)
+            impurities[node] -= share * share
+        if not rule.classes:
+            predictions[node, 0], impurities[node] = _moments(sums[node], rule)
