@@ -147,3 +147,15 @@ def client(run):
 def proxy(cluster):
     with Proxy(cluster.nodes[0]) as proxy:
         yield proxy
+
+
+@pytest.fixture
+def in_shards(monkeypatch):
+    """Has a forest by levels take every table for one that no worker can hold."""
+    monkeypatch.setattr("muster.sklearn._training.has_room_twice", lambda *_: False)
+
+
+@pytest.fixture(params=["depth first", "in shards"])
+def each_engine(request):
+    if request.param == "in shards":
+        request.getfixturevalue("in_shards")

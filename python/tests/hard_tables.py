@@ -80,6 +80,24 @@ def codes_of_few_rows(random, rows):
     return X, y * (X[:, 1] > 0.9)
 
 
+def codes_of_very_few_rows(random, rows):
+    """They matter in a hundredth of the rows."""
+    X, y = codes(random, rows)
+    return X, y * (X[:, 1] > 0.99)
+
+
+def codes_beside_a_switch(random, rows):
+    """Another feature turns their effects round, so that they have none by themselves."""
+    X, y = codes(random, rows)
+    X[:, 1] = X[:, 1].round()
+    return X, (y + 1) * (2 * X[:, 1] - 1)
+
+
+def scaled_codes_beside_a_switch(random, rows):
+    X, y = codes_beside_a_switch(random, rows)
+    return X / 7, y
+
+
 def smooth(random, rows):
     X = _features(random, rows)
     return X, 10 * numpy.sin(numpy.pi * X[:, 0] * X[:, 1]) + 20 * (X[:, 2] - 0.5) ** 2 + random.normal(size=rows)

@@ -32,6 +32,9 @@ TOLERANCES = {
     "smooth": 0.01,
     "codes": 0.01,
     "classes_by_code": 0.01,
+    "codes_beside_a_switch": 0.01,
+    "scaled_codes_beside_a_switch": 0.01,
+    "codes_of_very_few_rows": 0.01,
     "class_in_the_tail": 0.082,
     "class_in_a_band": 0.114,
     "band_beside_gaps": 0.091,
@@ -69,6 +72,12 @@ def test_levels_come_close_to_an_exact_forest(table, is_weighted):
     assert shortfall(table, 100, is_weighted) < TOLERANCES[table]
 
 
+@pytest.mark.usefixtures("in_shards")
+@pytest.mark.parametrize("table", ["codes", "classes_by_code", "band_beside_gaps"])
+def test_so_do_the_levels_of_a_table_that_no_worker_holds(table):
+    assert shortfall(table, 100) < TOLERANCES[table]
+
+
 def survey_of(X, y, weights=None, cuts=()):
     rows = Rows(numpy.asarray(X, numpy.float32).reshape(len(y), -1), y, weights)
     parts = numpy.split(numpy.arange(len(y)), cuts)[::-1]
@@ -92,6 +101,7 @@ def test_the_survey_is_bounded_and_the_same_however_the_table_is_cut(table):
     assert whole.lowest.tolist() == numpy.sort(X[weights > 0].T)[:, : survey.EXTREMES].tolist()
 
 
+@pytest.mark.usefixtures("each_engine")
 def test_the_files_order_does_not_change_the_edges(tmp_path):
     X, y = hard_tables.lognormal(numpy.random.default_rng(0), 240_000)
     table = pandas.DataFrame(X, columns=list("abcd")).assign(y=y).sort_values("a")
@@ -127,6 +137,17 @@ def test_the_survey_of_a_wide_table_of_few_rows_is_about_as_large_as_the_table()
 def test_codes_that_matter_in_few_of_the_rows_get_a_bin_each():
     X, y = hard_tables.codes_of_few_rows(numpy.random.default_rng(0), 150_000)
     assert {feature: len(own) for feature, own in Edges.of(survey_of(X, y), 0, 255).finer.items()} == {0: 999}
+
+
+def test_whole_numbers_that_the_sample_missed_get_a_bin_each():
+    x = numpy.random.default_rng(0).integers(65_000, size=1_000_000)
+    (own,) = Edges.of(survey_of(x, numpy.arange(len(x)) % 2), 2, 255, may_be_wide=True).wide.values()
+    assert own.tolist() == (numpy.arange(64_999) + 0.5).tolist()
+
+
+def test_a_target_that_changes_within_the_bins_of_a_continuous_feature_makes_it_wide():
+    X = numpy.random.default_rng(0).random((50_000, 2))
+    assert list(Edges.of(survey_of(X, numpy.sin(3000 * X[:, 1])), 0, 255, may_be_wide=True).wide) == [1]
 
 
 @pytest.mark.parametrize("told_by", ["class", "target", "weight"])
@@ -168,17 +189,21 @@ def test_the_target_and_the_tails_leave_no_bin_with_over_three_times_its_share(b
 def test_only_codes_pay_for_finer_bins(table, rows):
     X, y = getattr(hard_tables, table)(numpy.random.default_rng(0), rows)
     classes, y = (0, y.astype(float)) if y.dtype.kind == "f" else (y.max() + 1, y.astype(int))
-    assert not Edges.of(survey_of(X, y), classes, 255).finer
+    found = Edges.of(survey_of(X, y), classes, 255, may_be_wide=True)
+    assert (found.finer, found.wide) == ({}, {})
 
 
 @pytest.mark.parametrize(("features", "is_codes"), [(1, True), (2, True), (4, False)])
 def test_rows_that_repeat_are_taken_for_codes_only_if_they_have_few_features(features, is_codes):
     random = numpy.random.default_rng(0)
     X, y = random.random((3000, features)), random.integers(2, size=3000)
-    assert bool(Edges.of(survey_of(X.repeat(5, axis=0), y.repeat(5)), 2, 255).finer) == is_codes
+    found = Edges.of(survey_of(X.repeat(5, axis=0), y.repeat(5)), 2, 255, may_be_wide=True)
+    assert bool(found.finer) == bool(found.wide) == is_codes
 
 
+@pytest.mark.usefixtures("each_engine")
 def test_codes_beyond_the_finer_bins_are_named_and_a_lower_max_bins_is_kept(monkeypatch):
+    monkeypatch.setattr(edges, "MOST_WIDE_BINS", 500)
     monkeypatch.setattr(edges, "MOST_FINER_BINS", 500)
     X, y = hard_tables.codes(numpy.random.default_rng(0), 10_000)
     model = RandomForestRegressor(1, max_depth=1, growth="levels", random_state=0)

@@ -119,9 +119,9 @@ class Binning:
         narrow[narrow > self._edges] = numpy.nextafter(narrow[narrow > self._edges], numpy.float32(-numpy.inf))
         columns = numpy.column_stack([self.features, self._first_edges, self.gaps, self.offsets])
         step = max(_FEWEST_ROWS_AT_ONCE, _CELLS_AT_ONCE // cells.shape[1])
-        bins, found = numpy.empty((len(cells), self.row_bytes), numpy.uint8), numpy.empty(step, numpy.uint32)
+        bins = numpy.empty((len(cells), self.row_bytes), numpy.uint8)
         for start in range(0, len(cells), step):
-            find_bins(cells[start : start + step].T.copy(), columns, narrow, found, bins[start : start + step])
+            find_bins(cells[start : start + step].T.copy(), columns, narrow, bins[start : start + step])
         return bins
 
 

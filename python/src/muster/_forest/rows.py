@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import os
+import sys
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -17,7 +18,7 @@ MOST_COPIES = 16
 #: The most often that one copy is drawn.
 MOST_DRAWS = 8
 #: With which a driver prepares a table.
-THREADS = min(8, os.cpu_count() or 1)
+THREADS = min(8, len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1)
 
 _POISSON = numpy.searchsorted(
     numpy.cumsum([math.exp(-1) / math.factorial(k) for k in range(MOST_DRAWS)]), (numpy.arange(4096) + 0.5) / 4096

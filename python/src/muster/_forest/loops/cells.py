@@ -3,39 +3,45 @@
 from __future__ import annotations
 
 import math
+from typing import Any
 
-from numba import uint32, uint64
+from numba import int64, uint64
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from ..recipe import FEATURE, GAP, GAPS_GO_LEFT, LEFT_CHILD
 from ..rows import Array
-from .compiling import compiled
+from .compiling import compiled, inlined
 
 _TILE = 64
 
 
+@inlined
+def _search(edges: Array, value: float, steps: int) -> Any:
+    """How many edges lie below the value. Nothing branches, so the searches of several rows overlap."""
+    at = uint64(0)
+    for step in range(steps - 1, -1, -1):
+        at += uint64(value > edges[at + uint64((1 << step) - 1)]) << uint64(step)
+    return at
+
+
 @compiled
-def find_bins(values: Array, columns: Array, edges: Array, found: Array, out: Array) -> None:
-    """Writes the bins of some rows, whose `values` are by feature. `found` is room for one column's.
+def find_bins(values: Array, columns: Array, edges: Array, out: Array) -> None:
+    """Writes the bins of some rows, whose `values` are by feature.
 
     `columns` has each one's feature, first edge, bin of gaps, and offset in a row. That bin is one below a power of
-    two, and the column has as many edges. So all rows take the same steps of a search, side by side and with no branch.
+    two, and the column has as many edges.
     """
     for column in range(len(columns)):
-        own, edge = values[columns[column, 0]], edges[columns[column, 1] :]
-        gap, offset = columns[column, 2], uint64(columns[column, 3])
-        for row in range(len(own)):
-            found[uint64(row)] = 0
-        step = uint32((gap + 1) // 2)
-        while step:
-            for row in range(len(own)):
-                at = found[uint64(row)]
-                found[uint64(row)] = at + step * uint32(own[uint64(row)] > edge[uint32(at + step - uint32(1))])
-            step = uint32(step >> uint32(1))
-        for row in range(len(own)):
-            at = gap if math.isnan(own[uint64(row)]) else int(found[uint64(row)])
-            out[uint64(row), offset] = at & 255
-            if gap > GAP:
-                out[uint64(row), offset + uint64(1)] = at >> 8
+        own, own_edges = values[columns[column, 0]], edges[columns[column, 1] :]
+        gap, offset = uint64(columns[column, 2]), uint64(columns[column, 3])
+        if gap == GAP:
+            for row in range(uint64(len(own))):
+                out[row, offset] = _search(own_edges, own[row], 8) | gap * uint64(math.isnan(own[row]))
+        else:
+            steps = int64(trailing_zeros(~gap))
+            for row in range(uint64(len(own))):
+                found = _search(own_edges, own[row], steps) | gap * uint64(math.isnan(own[row]))
+                out[row, offset], out[row, offset + uint64(1)] = found & uint64(255), found >> uint64(8)
 
 
 @compiled

@@ -13,6 +13,8 @@ from .compiling import compiled, inlined, prefetch, take_marks
 from .nodes import NO_MERIT, best_cut, child_key, may_split, shuffle, unshuffle
 
 _LINE_BYTES = 64
+#: More than these are cleared by a call of `memset` for each bin.
+_FEW_CHANNELS = 8
 #: A node with more than this share of the rows reads the copy by columns, where its rows share cache lines.
 _DENSE_SHARE = 1 / 32
 #: A node whose rows take more is taken to be outside the cache, and fetches a tile of rows ahead.
@@ -45,7 +47,8 @@ class Room(NamedTuple):
     spare_items: Array
     #: The nodes that wait: each one's number, first item, end, depth and key.
     stack: Array
-    #: For the node's items: their bins in some columns, their classes' channels, and what they add to a histogram.
+    #: For the node's items: their bins in some columns, their classes' channels above a byte of draws, and what they
+    #: add to a histogram.
     bins: Array
     channels: Array
     addends: Array
@@ -74,8 +77,9 @@ def _add_up(cells: Cells, room: Room, items: Array, rule: Rule) -> None:
     if rule.classes:
         for index in range(len(items)):
             item = items[uint64(index)]
-            weight = (item & 255) * (amounts[uint64(item >> 32), 0] if amounts.shape[1] else 1)
-            addends[0, uint64(index)] = weight
+            weight = item & 255
+            if amounts.shape[1]:
+                addends[0, uint64(index)] = weight = weight * amounts[uint64(item >> 32), 0]
             sums[uint64(item >> 8 & 0xFFFFFF)] += weight
     else:
         for channel in range(amounts.shape[1]):
@@ -102,7 +106,8 @@ def _choose_channels(room: Room, items: Array, rule: Rule) -> int:
         width += not rule.classes or room.sums[channel] > 0
     room.whole[-1] = room.sums[-1]
     for index in range(len(items) if rule.classes else 0):
-        room.channels[uint64(index)] = room.channel_of_class[uint64(items[uint64(index)] >> 8 & 0xFFFFFF)]
+        item = items[uint64(index)]
+        room.channels[uint64(index)] = room.channel_of_class[uint64(item >> 8 & 0xFFFFFF)] << 8 | item & 255
     return width
 
 
@@ -134,13 +139,18 @@ def _gather(cells: Cells, items: Array, columns: Array, out: Array) -> None:
 
 
 @inlined
-def _count(room: Room, bins: Array, stride: int, rule: Rule) -> None:
+def _count(room: Room, bins: Array, stride: int, only_draws: bool, rule: Rule) -> None:
     histogram, marks, addends = room.histogram, room.marks, room.addends
-    if rule.classes:
+    if only_draws:
+        for index in range(len(bins)):
+            own, channel = bins[uint64(index)], room.channels[uint64(index)]
+            marks[own] = 1
+            histogram[uint64(own * stride + (channel >> 8))] += channel & 255
+    elif rule.classes:
         for index in range(len(bins)):
             own = bins[uint64(index)]
             marks[own] = 1
-            histogram[uint64(own * stride + room.channels[uint64(index)])] += addends[0, uint64(index)]
+            histogram[uint64(own * stride + (room.channels[uint64(index)] >> 8))] += addends[0, uint64(index)]
     else:
         for index in range(len(bins)):
             own = bins[uint64(index)]
@@ -172,12 +182,18 @@ def _list_filled(room: Room, bins: Array, gap: int) -> int:
 
 @inlined
 def _clear(histogram: Array, filled: Array, stride: int) -> None:
-    for place in range(len(filled)):
-        at = filled[uint64(place)] * stride
-        histogram[uint64(at)] = histogram[uint64(at + 1)] = 0
-        if stride > 2:
-            for channel in range(2, stride):
-                histogram[uint64(at + channel)] = 0
+    if stride == 2:
+        for place in range(len(filled)):
+            at = 2 * filled[uint64(place)]
+            histogram[uint64(at)] = histogram[uint64(at + 1)] = 0
+    elif stride <= _FEW_CHANNELS:
+        for channel in range(stride):
+            for place in range(len(filled)):
+                histogram[uint64(filled[uint64(place)] * stride + channel)] = 0
+    else:
+        for place in range(len(filled)):
+            for channel in range(stride):
+                histogram[uint64(filled[uint64(place)] * stride + channel)] = 0
 
 
 @inlined
@@ -213,7 +229,7 @@ def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Ru
         _gather(cells, items, room.tried[:count], room.bins)
         for rank in range(count):
             bins, gap = room.bins[rank * size : rank * size + size], cells.gaps[room.tried[rank]]
-            _count(room, bins, stride, rule)
+            _count(room, bins, stride, cells.amounts.shape[1] == 0, rule)
             filled = room.filled[: _list_filled(room, bins, gap)]
             histogram = room.histogram, stride, gap
             merit, last_left, gaps_left = best_cut(histogram, filled, room.whole, room.left[:width], rule, best)

@@ -81,6 +81,58 @@ def may_split(sums: Array, depth: int, rule: Rule) -> bool:
 
 
 @inlined
+def _scan(
+    sums: Array,
+    filled: Array,
+    whole: Array,
+    left: Array,
+    draws: int,
+    form: tuple[int, int, int],
+    rule: Rule,
+    best: float,
+) -> tuple[float, int, bool]:
+    """Adds the filled bins to the left one by one. Gives the first highest merit, its place and if the left is heavier.
+
+    `form` has the number of a bin's sums, that of those that tell a merit, and the fewest draws of a leaf.
+    """
+    (stride, width, fewest_draws), found, is_left_heavier = form, -1, False
+    weighs = -1 if rule.classes else 0  # A mask, as a second class adds to the weight and a regression's sum does not.
+    first, second, weight, total, digit = left[0], left[1], whole[0] + (whole[1] & weighs), whole[1], 1 / rule.base
+    for place in range(len(filled)):
+        at = filled[uint64(place)] * stride
+        if rule.classes > 2:
+            left_weight = right_weight = 0
+            left_squares = right_squares = 0.0
+            for channel in range(width):
+                own = left[uint64(channel)] + sums[uint64(at + channel)]
+                left[uint64(channel)], rest = own, whole[uint64(channel)] - own
+                left_weight, left_squares = left_weight + own, left_squares + float(own) * float(own)
+                right_weight, right_squares = right_weight + rest, right_squares + float(rest) * float(rest)
+            merit = left_squares / left_weight + right_squares / right_weight
+        else:
+            # Gini's gain for two classes is the squared error's gain for the second one's share.
+            first, second = first + sums[uint64(at)], second + sums[uint64(at + 1)]
+            left_weight, left_sum, right_sum = first + (second & weighs), float(second), float(total - second)
+            right_weight = weight - left_weight
+            if width > 2:
+                left_rest = right_rest = 0.0
+                for channel in range(width - 1, 1, -1):
+                    left[uint64(channel)] += sums[uint64(at + channel)]
+                    left_rest = (left_rest + left[uint64(channel)]) * digit
+                    right_rest = (right_rest + (whole[uint64(channel)] - left[uint64(channel)])) * digit
+                left_sum, right_sum = left_sum + left_rest, right_sum + right_rest
+            contrast = left_sum * right_weight - right_sum * left_weight
+            merit = contrast * contrast / (float(left_weight) * float(right_weight))
+        if fewest_draws > 1:
+            draws += sums[uint64(at + stride - 1)]
+            if min(draws, whole[-1] - draws) < fewest_draws:
+                continue
+        if merit > best:
+            best, found, is_left_heavier = merit, place, left_weight > right_weight
+    return best, found, is_left_heavier
+
+
+@inlined
 def best_cut(
     histogram: tuple[Array, int, int], filled: Array, whole: Array, left: Array, rule: Rule, best: float
 ) -> tuple[float, int, bool]:
@@ -93,47 +145,18 @@ def best_cut(
     that the node lacks. Those channels come first in `whole` and in a bin, and any count of draws comes last.
     """
     sums, stride, gap = histogram
-    width, last_left, gaps_left = len(left), 0, False
-    has_gaps = filled[-1] == gap
+    last_left, gaps_left, has_gaps = 0, False, filled[-1] == gap
     count = len(filled) - has_gaps
     for gaps_go_left in range(1 + has_gaps):
-        for channel in range(width):
+        for channel in range(len(left)):
             left[uint64(channel)] = sums[uint64(gap * stride + channel)] if gaps_go_left else 0
         draws = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
-        first, second, found, is_left_heavier = left[0], left[1], -1, False
-        for place in range(count - 1 + has_gaps - gaps_go_left):
-            at = filled[uint64(place)] * stride
-            if rule.classes > 2:
-                left_weight = right_weight = 0
-                left_squares = right_squares = 0.0
-                for channel in range(width):
-                    own = left[uint64(channel)] + sums[uint64(at + channel)]
-                    left[uint64(channel)], rest = own, whole[uint64(channel)] - own
-                    left_weight, left_squares = left_weight + own, left_squares + float(own) * float(own)
-                    right_weight, right_squares = right_weight + rest, right_squares + float(rest) * float(rest)
-                merit = left_squares / left_weight + right_squares / right_weight
-            else:
-                # Gini's gain for two classes is the squared error's gain for the second one's share.
-                first, second = first + sums[uint64(at)], second + sums[uint64(at + 1)]
-                left_weight, right_weight = first, whole[0] - first
-                left_sum, right_sum = float(second), float(whole[1] - second)
-                if width > 2:
-                    left_rest = right_rest = 0.0
-                    for channel in range(width - 1, 1, -1):
-                        left[uint64(channel)] += sums[uint64(at + channel)]
-                        left_rest = (left_rest + left[uint64(channel)]) / rule.base
-                        right_rest = (right_rest + (whole[uint64(channel)] - left[uint64(channel)])) / rule.base
-                    left_sum, right_sum = left_sum + left_rest, right_sum + right_rest
-                contrast = left_sum * right_weight - right_sum * left_weight
-                if rule.classes:
-                    left_weight, right_weight = left_weight + second, right_weight + whole[1] - second
-                merit = contrast * contrast / (float(left_weight) * float(right_weight))
-            if rule.draws_in_leaf > 1:
-                draws += sums[uint64(at + stride - 1)]
-                if min(draws, whole[-1] - draws) < rule.draws_in_leaf:
-                    continue
-            if merit > best:
-                best, found, is_left_heavier = merit, place, left_weight > right_weight
+        cuts = filled[: max(0, count - 1 + has_gaps - gaps_go_left)]
+        if stride == 2 and rule.classes <= 2:  # The usual form gets a loop of its own, with these numbers built in.
+            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, (2, 2, 1), rule, best)
+        else:
+            form = stride, len(left), rule.draws_in_leaf
+            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, form, rule, best)
         if found >= 0:
             # Midway across the empty bins, as an exact tree cuts midway between values. Or else only gaps go right.
             last_left = (filled[found] + filled[found + 1] - 1) // 2 if found + 1 < count else gap - 1
