@@ -159,3 +159,10 @@ def in_shards(monkeypatch):
 def each_engine(request):
     if request.param == "in shards":
         request.getfixturevalue("in_shards")
+
+
+@pytest.fixture(params=["trees", "levels", "levels in shards"])
+def growth(request):
+    if request.param == "levels in shards":
+        request.getfixturevalue("in_shards")
+    return request.param.split()[0]

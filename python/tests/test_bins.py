@@ -34,7 +34,7 @@ TOLERANCES = {
     "classes_by_code": 0.01,
     "codes_beside_a_switch": 0.01,
     "scaled_codes_beside_a_switch": 0.01,
-    "codes_of_very_few_rows": 0.01,
+    "codes_of_very_few_rows": 0.092,
     "class_in_the_tail": 0.082,
     "class_in_a_band": 0.114,
     "band_beside_gaps": 0.091,

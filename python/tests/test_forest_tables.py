@@ -8,8 +8,6 @@ from sklearn import ensemble, metrics
 
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor
 
-each_growth = pytest.mark.parametrize("growth", ["trees", "levels"])
-
 #: A feature, made from two uniform ones, and the rule on it.
 SPIKES = {
     "a few negatives": (lambda x, kind: x * numpy.select([kind < 0.02, kind > 0.7], [-1, 1]), lambda x: x < 0),
@@ -21,7 +19,6 @@ SPIKES = {
 }
 
 
-@each_growth
 @pytest.mark.parametrize("table", SPIKES)
 def test_a_rule_beside_a_common_value_is_learnt_within_a_twentieth_of_lightgbms_f1(table, growth):
     feature, rule = SPIKES[table]
@@ -60,6 +57,7 @@ def grid():
 
 @pytest.mark.parametrize("outlier", [99_999_999, -1e12, 2.0**63, 3.4e38, -1e140])
 @pytest.mark.parametrize("offset", [0, 1e6])
+@pytest.mark.usefixtures("each_engine")
 def test_five_outliers_leave_the_other_rows_error_within_a_fifth_of_scikit_learns_without_them(outlier, offset):
     X, y, new, truth = grid()
     _, theirs = median_errors("trees", X, y, new, truth)
@@ -69,7 +67,6 @@ def test_five_outliers_leave_the_other_rows_error_within_a_fifth_of_scikit_learn
     assert numpy.median(abs(model.predict(new) - offset - truth)) < 1.2 * theirs
 
 
-@each_growth
 def test_targets_over_many_powers_of_ten_keep_their_low_end(growth):
     X = numpy.arange(32).repeat(100)[:, None]
     model = RandomForestRegressor(3, growth=growth, random_state=0).fit(X, 4.0 ** X[:, 0])
@@ -78,6 +75,7 @@ def test_targets_over_many_powers_of_ten_keep_their_low_end(growth):
 
 @pytest.mark.parametrize("size", [1e-30, 1, 1e30])
 @pytest.mark.parametrize("weighted", [False, True])
+@pytest.mark.usefixtures("each_engine")
 def test_rounding_splits_no_node_whose_targets_are_equal(size, weighted):
     X = grid()[0]
     y = numpy.array([-0.3, 1e-3, 0.7, 12345.678])[X[:, 0] // 8] * size
@@ -87,20 +85,19 @@ def test_rounding_splits_no_node_whose_targets_are_equal(size, weighted):
     assert model.predict(X) / y == pytest.approx(1, rel=1e-4)
 
 
-@each_growth
 def test_very_light_rows_are_learnt_within_a_fifth_of_scikit_learns_error(growth):
     X, y, new, truth = grid()
     ours, theirs = median_errors(growth, X, y, new, truth, numpy.where(X[:, 0] < 4, 1, 1e-14))
     assert ours < 1.2 * min(theirs, 0.5)
 
 
-@each_growth
 def test_a_target_whose_square_overflows_is_refused(growth):
     with pytest.raises(ValueError, match=r"the target -1e\+308 is too large"):
         RandomForestRegressor(growth=growth).fit([[0], [1]], [1, -1e308])
 
 
 @pytest.mark.parametrize("history_first", [True, False])
+@pytest.mark.usefixtures("each_engine")
 def test_one_large_shard_among_small_ones_comes_within_a_fiftieth_of_scikit_learns_r2(tmp_path, history_first):
     day = numpy.arange(770).repeat(1000)
     table = pandas.DataFrame({"day": day, "sales": numpy.sin(day * 2 * numpy.pi / 365)})

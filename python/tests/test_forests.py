@@ -1,3 +1,4 @@
+import errno
 import pickle
 import signal
 import subprocess
@@ -17,10 +18,10 @@ from sklearn.preprocessing import StandardScaler
 from sklearn.utils.estimator_checks import check_estimator
 
 import muster
-from muster._forest import grove, kernels, levels
+from muster._forest import grove, levels
+from muster._forest.loops.compiling import compiled
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training, _trees
 
-each_growth = pytest.mark.parametrize("growth", ["trees", "levels"])
 each_kind = pytest.mark.parametrize("kind", [RandomForestClassifier, RandomForestRegressor])
 
 
@@ -50,7 +51,6 @@ def nodes_of(model):
     return [(tree.tree_.threshold.tobytes(), tree.tree_.value.tobytes()) for tree in model.estimators_]
 
 
-@each_growth
 @pytest.mark.parametrize("is_in_files", [False, True])
 @pytest.mark.parametrize("decay", [0.99, 0.9])
 def test_light_rows_do_not_outvote_heavy_ones(tmp_path, growth, is_in_files, decay):
@@ -70,7 +70,6 @@ def test_light_rows_do_not_outvote_heavy_ones(tmp_path, growth, is_in_files, dec
     assert model.feature_importances_[0] > model.feature_importances_[1]
 
 
-@each_growth
 def test_a_share_of_the_rows_is_the_same_share_of_heavy_ones(growth):
     X, y = table(RandomForestClassifier, 1000)
     model = RandomForestClassifier(1, min_samples_leaf=0.05, bootstrap=False, growth=growth, random_state=0)
@@ -78,13 +77,11 @@ def test_a_share_of_the_rows_is_the_same_share_of_heavy_ones(growth):
     assert 50 <= numpy.unique(tree.apply(X.to_numpy()), return_counts=True)[1].min() < 100
 
 
-@each_growth
 @each_kind
 def test_scikit_learns_own_checks(kind, growth):
     check_estimator(kind(10, growth=growth), on_skip=None)
 
 
-@each_growth
 @each_kind
 def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(night, kind, growth, monkeypatch):
     monkeypatch.setattr(levels, "_FEWEST_SHARD_ROWS", 500)
@@ -127,6 +124,7 @@ def test_workers_grow_whole_trees_on_shared_rows_with_a_gap(night):
 
 @each_kind
 @pytest.mark.parametrize("limit", [320_000, 24_000], ids=["fewer trees", "part of a node"])
+@pytest.mark.usefixtures("in_shards")
 def test_a_wide_tables_passes_keep_their_limit_and_give_the_same_model(night, kind, limit, monkeypatch):
     X, y = table(kind, 600)
     X = numpy.hstack([X[::-1], X])
@@ -144,6 +142,7 @@ def test_a_wide_tables_passes_keep_their_limit_and_give_the_same_model(night, ki
     assert nodes_of(forest.set_params(run=night).fit(X, y)) == expected
 
 
+@pytest.mark.usefixtures("in_shards")
 def test_the_size_of_passes_does_not_change_a_model_whose_nodes_try_further_features(monkeypatch):
     X = numpy.random.default_rng(0).random((3000, 12))
     X[:, 6:] = 0
@@ -154,6 +153,7 @@ def test_the_size_of_passes_does_not_change_a_model_whose_nodes_try_further_feat
         assert nodes_of(forest.fit(X, X.sum(axis=1))) == expected
 
 
+@pytest.mark.usefixtures("in_shards")
 def test_passes_shrink_if_other_data_leaves_them_no_room(monkeypatch):
     X, y = table(RandomForestRegressor, 600)
     forest = RandomForestRegressor(2, max_depth=2, growth="levels", random_state=0)
@@ -168,6 +168,7 @@ def test_passes_shrink_if_other_data_leaves_them_no_room(monkeypatch):
     assert nodes_of(forest.fit(X, y)) == expected
 
 
+@pytest.mark.usefixtures("in_shards")
 def test_passes_shrink_until_small_heaps_take_them(request, monkeypatch):
     monkeypatch.setenv("MUSTER_JAVA_OPTS", "-Xmx256m")
     nodes = request.getfixturevalue("doomed_cluster").nodes
@@ -197,28 +198,44 @@ def test_a_kernel_whose_cache_is_damaged_is_compiled_again(tmp_path, monkeypatch
         return 2 * number
 
     monkeypatch.setattr("numba.config.CACHE_DIR", str(tmp_path))
-    assert [kernels._compiled(twice)(number) for number in (2, 1.25)] == [4, 2.5]
+    assert [compiled(twice)(number) for number in (2, 1.25)] == [4, 2.5]
     (index,), (for_integers, for_floats) = tmp_path.rglob("*.nbi"), sorted(tmp_path.rglob("*.nbc"))
     damaged = index if "index" in damage else for_floats
     damaged.write_bytes(b"" if "empty" in damage else for_integers.read_bytes())
-    first, second = kernels._compiled(twice), kernels._compiled(twice)
+    first, second = compiled(twice), compiled(twice)
     assert first(1.25) == second(1.25) == 2.5
     assert second.stats.cache_hits
 
 
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_a_cache_that_cannot_be_written_is_read_or_done_without(tmp_path, monkeypatch, is_filled):
+    def twice(number):
+        return 2 * number
+
+    def refuse(*_, **__):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    monkeypatch.setattr("numba.config.CACHE_DIR", str(tmp_path) if is_filled else "")
+    if is_filled:
+        compiled(twice)(1)
+    for writing in "tempfile.TemporaryFile", "numba.core.caching.IndexDataCacheFile._open_for_write":
+        monkeypatch.setattr(writing, refuse)
+    loop = compiled(twice)
+    assert (loop(2), loop(1.25), sum(loop.stats.cache_hits.values())) == (4, 2.5, is_filled)
+
+
+@pytest.mark.usefixtures("each_engine")
 def test_levels_try_further_features_where_the_first_are_constant():
     X, y = numpy.eye(40), numpy.arange(40) % 2
     assert RandomForestClassifier(2, growth="levels", bootstrap=False, max_features=2).fit(X, y).score(X, y) == 1
 
 
-@each_growth
 def test_equal_rows_are_drawn_one_by_one(growth):
     X, y = numpy.zeros((1000, 1)), numpy.arange(1000) < 100
     model = RandomForestClassifier(20, growth=growth, random_state=0).fit(X, y)
     assert [tree.predict_proba(X[:1])[0, 1] for tree in model.estimators_] == pytest.approx([0.1] * 20, abs=0.04)
 
 
-@each_growth
 def test_a_search_over_a_pipeline_uses_the_run_and_gives_a_forest_that_loads_without_muster(night, growth):
     X, y = table(RandomForestClassifier, 600)
     pipeline = make_pipeline(StandardScaler(), RandomForestClassifier(4, growth=growth, random_state=0, run=night))
@@ -235,7 +252,6 @@ def test_a_search_over_a_pipeline_uses_the_run_and_gives_a_forest_that_loads_wit
     )
 
 
-@each_growth
 @each_kind
 def test_shards_may_differ_in_format_order_of_columns_and_labels(night, kind, growth, tmp_path):
     X, y = table(kind)
@@ -285,6 +301,7 @@ import hashlib, os, sys, muster, muster.sklearn, numpy
 from muster._forest import levels
 
 levels._FEWEST_SHARD_ROWS = 500
+muster.sklearn._training.has_room_twice = lambda *_: False
 random = numpy.random.default_rng(0)
 X = random.standard_normal((3000, 8))
 y = X[:, 0] * X[:, 1] + random.standard_normal(3000)
@@ -338,6 +355,7 @@ def test_cancelling_stops_a_forest_on_the_drivers_threads(cluster, monkeypatch):
     assert len(grown) <= 2
 
 
+@pytest.mark.usefixtures("each_engine")
 def test_a_forest_by_levels_waits_for_room(cluster):
     X, y = table(RandomForestClassifier)
     with muster.Run(uuid.uuid4().hex, workers=2, cluster=cluster.nodes) as night, ThreadPoolExecutor() as pool:

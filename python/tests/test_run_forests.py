@@ -25,6 +25,7 @@ def fitted(run, rows):
     return forest.fit(X, X.sum(axis=1) > 4).predict_proba(X[:100]).tolist()
 
 
+@pytest.mark.usefixtures("in_shards")
 def test_a_worker_that_is_short_of_time_leaves_a_pass_between_its_tasks(night, monkeypatch):
     counted_by_call, counting, shard = [], grove.Plan.counting, grove.Grove.shard
 
@@ -45,6 +46,7 @@ def test_a_worker_that_is_short_of_time_leaves_a_pass_between_its_tasks(night, m
     assert max(map(len, counted_by_call)) == 1
 
 
+@pytest.mark.usefixtures("each_engine")
 def test_a_fit_frees_the_rows_that_it_sent(night):
     fitted(night, 50_000)
     assert list(Crew(night).map(numpy.take, numpy.ones(100_000), range(3))) == [1] * 3

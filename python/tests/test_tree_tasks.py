@@ -1,0 +1,236 @@
+"""Forests by levels on tables that fit one worker, whose trees are tasks."""
+
+import os
+import signal
+import tempfile
+import time
+import uuid
+from contextlib import nullcontext
+from pathlib import Path
+
+import numpy
+import pandas
+import pytest
+from conftest import eventually, output_of, python
+
+import muster
+import muster.worker
+from muster._forest import parts, shelf, survey, table, tree_tasks
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def scratch(monkeypatch, tmp_path):
+    """Small forests go to workers too. A local run's folders are made here."""
+    monkeypatch.setattr(_training, "_MOST_CELLS_FOR_THREAD", 0)
+    (folder := tmp_path / "scratch").mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(folder))
+    monkeypatch.setenv("TMPDIR", str(folder))
+    return folder
+
+
+def on_threads(workers=1, **settings):
+    def launch(event):
+        muster.worker.handler({**event, "idle": 0.3})
+
+    return muster.Run(uuid.uuid4().hex, workers, launch=launch, **settings)
+
+
+def paths_of(model):
+    """Each tree's nodes by their paths, since the order of growing numbers them."""
+    found = []
+    for tree in (estimator.tree_ for estimator in model.estimators_):
+        nodes, waiting = {}, [("", 0)]
+        columns = tree.feature, tree.threshold, tree.impurity, tree.n_node_samples, tree.value, tree.missing_go_to_left
+        left, right = tree.children_left, tree.children_right
+        while waiting:
+            path, node = waiting.pop()
+            nodes[path] = [column[node].tobytes() for column in columns]
+            waiting += [(path + "l", left[node]), (path + "r", right[node])] if left[node] >= 0 else []
+        found.append((nodes, tree.max_depth))
+    return found
+
+
+def drawn_forest(seed):
+    """A table with constant, coarse and continuous features, and any mixture of gaps, weights, targets and limits."""
+    random = numpy.random.default_rng(seed)
+    rows, features = random.choice([40, 700, 9000]), random.choice([1, 5, 40])
+    X = (random.standard_normal((rows, features)) * random.choice([0, 1, 20, 1e6], features)).round() / 3.3e6
+    X[random.random(X.shape) < random.choice([0, 0, 0.3, 0.9], features)] = numpy.nan
+    y = numpy.nansum(numpy.sign(X[:, :4]), axis=1) + random.standard_normal(rows)
+    classes = [0, 2, 0, 3, 20][seed % 5]
+    y = (y * 4).astype(int) % classes if classes else y * random.choice([1, 1e7]) + random.choice([0, 1e9])
+    weights = [None, random.lognormal(0, 3, rows) * (random.random(rows) < 0.9)][seed % 2]
+    forest = (RandomForestClassifier if classes else RandomForestRegressor)(
+        2,
+        max_depth=None if rows < 1000 else 7,
+        max_features=[1, "sqrt", None][random.integers(3)],
+        min_samples_leaf=random.choice([1, 1, 4]),
+        min_samples_split=random.choice([2, 2, 11]),
+        bootstrap=bool(random.integers(4)),
+        max_bins=random.choice([7, 254]),  # Only at 255 do the two give codes their bins in different ways.
+        growth="levels",
+        random_state=seed,
+    )
+    return forest, (X, y, weights)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_growing_depth_first_gives_the_trees_of_growing_level_by_level(request, seed):
+    forest, data = drawn_forest(seed)
+    depth_first = paths_of(forest.fit(*data))
+    request.getfixturevalue("in_shards")
+    assert depth_first == paths_of(forest.fit(*data))
+
+
+def with_codes(rows):
+    random = numpy.random.default_rng(0)
+    X = numpy.column_stack([random.random(rows), random.integers(9000, size=rows), random.random((rows, 3))])
+    X[random.random(X.shape) < 0.1] = numpy.nan
+    return X, numpy.nan_to_num(X[:, 1], nan=5) % 7 + (X[:, 0] > 0.5)
+
+
+def test_the_rows_that_a_tree_sends_to_a_leaf_are_those_that_it_counted_there():
+    X, y = with_codes(30_000)
+    forest = RandomForestRegressor(1, bootstrap=False, min_samples_leaf=2, growth="levels", random_state=0)
+    (tree,) = forest.fit(X, y).estimators_
+    assert tree.decision_path(X).sum(axis=0).tolist() == [tree.tree_.n_node_samples.tolist()]
+    assert len(numpy.unique(tree.tree_.threshold[tree.tree_.feature == 1])) > 2000
+
+
+def test_a_table_with_no_room_for_its_copy_by_columns_gives_the_same_trees(monkeypatch):
+    forest, (X, y) = RandomForestRegressor(2, max_depth=9, growth="levels", random_state=0), with_codes(150_000)
+    expected = paths_of(forest.fit(X, y))
+    monkeypatch.setattr(table, "has_room_twice", lambda *_: False)
+    assert paths_of(forest.fit(X, y)) == expected
+
+
+@pytest.mark.filterwarnings("ignore:every tree drew")
+@pytest.mark.parametrize("where", ["no run", "local", "launched", "storage"])
+def test_no_cut_of_the_rows_into_files_and_no_run_changes_a_bit(run, tmp_path, scratch, monkeypatch, where):
+    """The table is larger than its sample, and has copies of its rows in other files."""
+    monkeypatch.setattr(parts, "_FEWEST_BUNDLE_CELLS", 1)
+    monkeypatch.setattr(parts, "_MOST_BUNDLE_CELLS", 100_000)
+    X, y = with_codes(survey.SAMPLE_ROWS)
+    random = numpy.random.default_rng(1)
+    rows = pandas.DataFrame(X, columns=list("abcde")).assign(y=y).iloc[random.integers(len(y), size=130_000)]
+    rows["weight"] = random.lognormal(0, 1, len(rows))
+    forest = RandomForestRegressor(3, max_depth=13, oob_score=True, growth="levels", random_state=0)
+    forest.fit(rows.iloc[:, :5], rows.y, rows.weight)
+    expected, ends = (paths_of(forest), forest.oob_prediction_.tobytes()), [0, 1, 50, 60_000, 60_100, 90_000, None]
+    for k, (first, end) in enumerate(zip(ends, ends[1:])):
+        rows[first:end].to_parquet(tmp_path / f"{k}.parquet", index=False)
+    opening = {
+        "no run": nullcontext,
+        "local": lambda: muster.Run(uuid.uuid4().hex, 2),
+        "launched": lambda: on_threads(3),
+        "storage": lambda: on_threads(2, storage=tmp_path / "storage"),
+    }
+    with opening[where]() as night:
+        forest.set_params(run=night)
+        forest.fit(sorted(tmp_path.glob("*.parquet")), "y", "weight")
+    assert (paths_of(forest), forest.oob_prediction_.tobytes()) == expected
+    assert not list(scratch.iterdir())
+
+
+def small_forest(run, trees=6):
+    X, y = with_codes(5000)
+    return paths_of(RandomForestRegressor(trees, growth="levels", random_state=0, run=run).fit(X, y))
+
+
+@pytest.mark.parametrize(("seconds_left", "loads"), [(float("inf"), 1), (0, 6)])
+def test_a_worker_loads_the_table_once_and_hands_its_work_back_if_short_of_time(run, monkeypatch, seconds_left, loads):
+    loaded = []
+    monkeypatch.setattr(muster.worker, "seconds_left", lambda: seconds_left)
+    monkeypatch.setattr(tree_tasks, "Table", lambda *given: loaded.append(1) or table.Table(*given))
+    with on_threads() as night:
+        assert small_forest(night) == small_forest(None)
+    assert len(loaded) == loads
+
+
+def test_large_trees_pass_through_the_cluster_in_chunks_and_are_freed(run, monkeypatch):
+    monkeypatch.setattr(shelf, "_CHUNK_BYTES", 20_000)
+    chunked, get = [], shelf.Shelf.get
+
+    def note(own, client, number, receipt):
+        chunked.append((own._chunks(client, number), receipt))
+        return get(own, client, number, receipt)
+
+    monkeypatch.setattr(shelf.Shelf, "get", note)
+    with on_threads(2) as night:
+        assert small_forest(night) == small_forest(None)
+        assert min(count for _, count in chunked) > 1
+        eventually(lambda: not any(chunks.size() for chunks, _ in chunked))
+
+
+def test_a_tree_that_fails_fails_the_fit_and_leaves_nothing(run, monkeypatch):
+    monkeypatch.setattr(tree_tasks, "Table", lambda *_: 1 / 0)
+    with on_threads() as night:
+        with pytest.raises(ZeroDivisionError):
+            small_forest(night)
+        assert night.client.map("run/forests").size() == 0
+        eventually(lambda: night.client.map("run/data").size() == 0)
+
+
+def test_folders_that_no_driver_came_back_to_are_removed_after_a_week(scratch):
+    old, recent = Path(shelf.new_folder()), Path(shelf.new_folder())
+    os.utime(old, (0, time.time() - 8 * 24 * 3600))
+    assert {Path(shelf.new_folder()), recent} == set(scratch.iterdir())
+
+
+def test_workers_need_neither_scikit_learn_nor_scipy(run, tmp_path, monkeypatch):
+    for name in "sklearn", "scipy":
+        (tmp_path / f"{name}.py").write_text("raise ImportError('not installed')")
+    monkeypatch.syspath_prepend(tmp_path)
+    X, y = with_codes(2000)
+    pandas.DataFrame(X, columns=list("abcde")).assign(y=y).to_parquet(tmp_path / "0.parquet")
+    with muster.Run(uuid.uuid4().hex, 1) as night:
+        forest = RandomForestRegressor(30, max_depth=2, oob_score=True, growth="levels", random_state=0, run=night)
+        assert forest.fit([tmp_path / "0.parquet"], "y").oob_score_ > 0
+        assert "not installed" in str(night.executor.submit(exec, "import scipy").exception())
+
+
+DRIVER = """
+import os, sys, muster, muster.sklearn, numpy, pandas
+from muster._forest import shelf, tree_tasks
+
+cluster, fate, path = sys.argv[1:]
+get, keep_calling, waited_for = shelf.Shelf.get, tree_tasks.Job._keep_calling, []
+
+def watch(own, client, number, receipt):
+    if fate == "dies" and number == 0:
+        run._fleet.processes[0].kill()
+    if fate == "dies" and number == 20:
+        os.kill(os.getpid(), 9)
+    return get(own, client, number, receipt)
+
+def note(job, plan, calls, number):
+    waited_for.append(number)
+    keep_calling(job, plan, calls, number)
+
+shelf.Shelf.get, tree_tasks.Job._keep_calling = watch, note
+forest = muster.sklearn.RandomForestRegressor(120, random_state=0, growth="levels")
+rows = pandas.read_parquet(path).drop(columns="y")
+with muster.Run("night", workers=2 if fate == "dies" else 3, cluster=cluster) as run:
+    grown = forest.set_params(run=run).fit([path], "y").predict(rows)
+alone = forest.set_params(run=None).fit([path], "y").predict(rows)
+print(min(waited_for, default=120) > 20, numpy.array_equal(grown, alone))
+"""
+
+
+@pytest.mark.parametrize("is_folder_lost", [False, True])
+def test_a_forest_carries_on_after_a_worker_the_driver_and_a_node_are_killed(
+    doomed_cluster, tmp_path, scratch, is_folder_lost
+):
+    X, y = with_codes(20_000)
+    pandas.DataFrame(X, columns=list("abcde")).assign(y=y).to_parquet(path := tmp_path / "0.parquet")
+    nodes = ",".join(doomed_cluster.nodes)
+    assert python("-c", DRIVER, nodes, "dies", path).wait(timeout=240) == -signal.SIGKILL
+    doomed_cluster.signal(doomed_cluster.nodes[0])
+    (folder,) = scratch.glob("muster-forest-*")
+    if is_folder_lost:
+        folder.rename(tmp_path / "lost")
+    assert output_of(python("-c", DRIVER, nodes, "ends", path)) == f"{not is_folder_lost} True\n"
+    assert not list(scratch.glob("muster-forest-*"))
