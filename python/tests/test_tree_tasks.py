@@ -5,6 +5,7 @@ import signal
 import tempfile
 import time
 import uuid
+from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -135,6 +136,18 @@ def test_no_cut_of_the_rows_into_files_and_no_run_changes_a_bit(run, tmp_path, s
     assert not list(scratch.iterdir())
 
 
+def test_weights_that_add_up_to_a_power_of_two_give_one_model_however_they_are_cut(tmp_path):
+    X, y = with_codes(1000)
+    weights = numpy.random.default_rng(0).random(len(y))
+    rows = pandas.DataFrame(X, columns=list("abcde")).assign(y=y, weight=weights / weights.sum())
+    forest, models = RandomForestRegressor(1, max_depth=3, growth="levels", random_state=0), []
+    for cut in range(50, 1000, 50):
+        rows[:cut].to_parquet(tmp_path / "0.parquet", index=False)
+        rows[cut:].to_parquet(tmp_path / "1.parquet", index=False)
+        models.append(paths_of(forest.fit(sorted(tmp_path.glob("*.parquet")), "y", "weight")))
+    assert models == models[:1] * len(models)
+
+
 def small_forest(run, trees=6):
     X, y = with_codes(5000)
     return paths_of(RandomForestRegressor(trees, growth="levels", random_state=0, run=run).fit(X, y))
@@ -172,6 +185,28 @@ def test_a_tree_that_fails_fails_the_fit_and_leaves_nothing(run, monkeypatch):
             small_forest(night)
         assert night.client.map("run/forests").size() == 0
         eventually(lambda: night.client.map("run/data").size() == 0)
+
+
+def test_an_interrupted_fit_frees_its_workers(run, monkeypatch):
+    grown, grow = [], table.Table.grow
+
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(table.Table, "grow", lambda own, seed: grown.append(seed) or grow(own, seed))
+    monkeypatch.setattr(shelf.Shelf, "get", interrupt)
+    with on_threads() as night, pytest.raises(KeyboardInterrupt):
+        small_forest(night, 2000)
+    assert 0 < len(grown) < 2000
+
+
+def test_a_cancelled_run_leaves_no_folder(run, scratch):
+    with muster.Run(uuid.uuid4().hex, 1) as night, ThreadPoolExecutor() as pool:
+        fitting = pool.submit(small_forest, night, 5000)
+        eventually(lambda: len(list(scratch.glob("muster-forest-*/*"))) > 3)
+        night.cancel()
+        assert isinstance(fitting.exception(60), BrokenExecutor)
+    assert not list(scratch.glob("muster-forest-*"))
 
 
 def test_folders_that_no_driver_came_back_to_are_removed_after_a_week(scratch):

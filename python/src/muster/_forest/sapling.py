@@ -90,12 +90,17 @@ class Sapling:
         self.sums = numpy.vstack([self.sums, sums])
         born = numpy.column_stack([children, depths.repeat(2) + 1, keys.repeat(2), numpy.zeros_like(children)])
         self.depth = int(born[:, DEPTH].max(initial=self.depth))
-        are_open = numpy.empty(len(born), bool)
+        are_open: Array = numpy.empty(len(born), bool)
         histograms.open_children(born, numpy.ascontiguousarray(sums), self._binning.rule, are_open)
         # As in scikit-learn, a node whose features were all constant tries further ones.
         again = current[~is_split]
         again[:, TRIED] += self._binning.tries
-        self._open = numpy.vstack([waiting, born[are_open], again[again[:, TRIED] < len(self._binning.features)]])
+        # The line's order numbers the nodes, so it must not depend on how many nodes a pass holds.
+        order = numpy.concatenate([numpy.flatnonzero(is_split).repeat(2), numpy.flatnonzero(~is_split)]).argsort(
+            kind="stable"
+        )
+        are_open = numpy.append(are_open, again[:, TRIED] < len(self._binning.features))[order]
+        self._open = numpy.vstack([waiting, numpy.vstack([born, again])[order][are_open]])
 
     def _features_to_try(self) -> Array:
         if self._tried is None:

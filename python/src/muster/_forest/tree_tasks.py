@@ -3,17 +3,19 @@
 from __future__ import annotations
 
 import shutil
+import threading
 import uuid
 from collections.abc import Iterator, Sequence
 from concurrent.futures import BrokenExecutor, Future
+from contextlib import suppress
 from functools import cache, partial
 from typing import Any, Callable, NamedTuple
 
 from .. import worker
 from .._client import Client
+from .._errors import MusterError
 from .._handle import Blocking
 from .._run.board import patiently
-from .._run.cancelling import GONE
 from .._run.pickling import Shared
 from .._run.run import Run
 from .._run.threads import map_on_threads
@@ -31,6 +33,8 @@ _LOOK_EVERY_SECONDS = 0.1
 
 class Plan(NamedTuple):
     fingerprint: str
+    #: Of this `fit`, as opposed to another driver's of the same forest.
+    occasion: str
     shelf: Shelf
     recipe: Recipe
     binning: Binning
@@ -43,6 +47,7 @@ def _tasks(client: Client, name: str, trees: int) -> Tasks[Blocking]:
 
 
 def _receipts(client: Client | Task, name: str) -> Any:
+    """By tree. It also has the occasion of each `fit` that was interrupted."""
     return client.map(f"{name}/receipts")
 
 
@@ -53,13 +58,19 @@ def grow_trees(plan: Plan) -> None:
     def table() -> Table:
         return Table(plan.recipe, plan.binning, plan.row_count, (part() for part in plan.parts))
 
+    def is_wanted() -> bool:
+        return patiently(_receipts(client, name).get, plan.occasion) is None
+
     def grow(task: Task) -> None:
         grown.append(task.index)
         receipt = plan.shelf.put(client, task.index, table().grow(seeds[task.index]))
         _receipts(task, name).set(str(task.index), receipt)
+        if not is_wanted():
+            task.leave()
 
     try:
-        run_while_there_is_time(_tasks(client, name, len(seeds)), grow)
+        if is_wanted():
+            run_while_there_is_time(_tasks(client, name, len(seeds)), grow)
     finally:
         # The driver may have cleared the shelf before a late attempt wrote there.
         if grown and patiently(client.map(FORESTS).get, plan.fingerprint) != list(plan.shelf):
@@ -72,6 +83,7 @@ class Job:
     def __init__(self, run: Run, recipe: Recipe, rows: object) -> None:
         self._run, self._recipe, self._client = run, recipe, run.client
         self._shares: list[Shared] = []
+        self._occasion = uuid.uuid4().hex
         self._names, self._fingerprint = run.client.map(FORESTS), Crew(run).fingerprint((recipe, rows))
         is_local, earlier = Crew(run).local_cores > 0, patiently(self._names.get, self._fingerprint)
         #: Whether the trees of an earlier driver are safe from whatever fails now, such as the reading of a file.
@@ -91,12 +103,18 @@ class Job:
 
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         """An interrupt, or a run that cannot go on, leaves the trees to the next driver."""
-        while self._shares:
-            self._run._unshare(self._shares.pop())
-        if isinstance(error, BrokenExecutor) or getattr(error, "status", None) in GONE:
-            if self.folder is not None and (not isinstance(error, BrokenExecutor) or "cancelled" in str(error)):
+        if error is not None and not isinstance(error, Exception):
+            # An interrupt must not wait for a cluster that is away.
+            threading.Thread(target=self._call_off, name="muster-forest-interrupt", daemon=True).start()
+            return
+        self._unshare()
+        refusal = None if error is None else self._refusal()
+        if refusal is not None or isinstance(error, BrokenExecutor):
+            if self.folder is not None and "cancelled" in str(refusal):
                 shutil.rmtree(self.folder, ignore_errors=True)
-        elif error is None or (isinstance(error, Exception) and not self._is_inherited):
+            if refusal is not None and isinstance(error, MusterError):  # As its futures would have said.
+                raise refusal from error
+        elif error is None or not self._is_inherited:
             self._end()
 
     @property
@@ -112,7 +130,9 @@ class Job:
 
     def grow(self, binning: Binning, row_count: int, parts: Sequence[Callable[[], Binned]]) -> Iterator[Tree]:
         self._is_inherited, count, name = False, len(self._recipe.seeds), self._shelf.name
-        plan = self._run.share(Plan(self._fingerprint, self._shelf, self._recipe, binning, row_count, parts))
+        plan = self._run.share(
+            Plan(self._fingerprint, self._occasion, self._shelf, self._recipe, binning, row_count, parts)
+        )
         self._shares.append(plan)
         calls: dict[Future[None], int] = {}
         for number in range(count):
@@ -133,6 +153,24 @@ class Job:
         lacking = min(self._run.workers or trees_left, trees_left) - len(calls)
         submit: Callable[..., Any] = partial(self._run.executor.submit, grow_trees)
         calls.update(dict.fromkeys(map_on_threads("muster-forest", THREADS, submit, [plan] * lacking), trees_read))
+
+    def _refusal(self) -> BaseException | None:
+        """Why the run takes no more calls, if so."""
+        try:
+            self._run.executor._require_open()
+        except Exception as refusal:
+            return refusal
+        return None
+
+    def _call_off(self) -> None:
+        """Frees the workers, which would otherwise grow the whole forest."""
+        with suppress(MusterError):  # The run is over.
+            patiently(_receipts(self._client, self._shelf.name).set, self._occasion, True)
+        self._unshare()
+
+    def _unshare(self) -> None:
+        while self._shares:
+            self._run._unshare(self._shares.pop())
 
     def _end(self) -> None:
         client, name, count = self._client, self._shelf.name, len(self._recipe.seeds)

@@ -122,6 +122,8 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
 
     def _fit(self, X: Any, y: Any, sample_weight: Any) -> None:
         summary, data = (self._read if isinstance(y, str) else self._validate)(X, y, sample_weight)
+        # Its last bits depend on how the rows are cut into files, and would choose a scale if it is a power of two.
+        summary = summary._replace(total_weight=float(f"{summary.total_weight:.12g}"))
         if not summary.total_weight:
             raise ValueError("all sample weights are zero")
         if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:

@@ -108,27 +108,24 @@ class Training:
             seeds = seeds[size:]
 
     def _by_levels(self, names: Sequence[object], on_pass: Callable[[int], object]) -> Iterator[Any]:
-        recipe, summary = self._recipe, self._summary
-        fits_a_worker = has_room_twice(summary.row_count, summary.feature_count)
-        binning: Binning
-        sample: Rows
-
-        def binning_for(survey: Survey) -> Binning:
-            nonlocal binning, sample
-            _log.debug("surveyed")
-            edges = Edges.of(survey, recipe.classes, recipe.max_bins, may_be_wide=fits_a_worker)
-            if edges.too_coarse:
-                warnings.warn(
-                    f"the features {[names[k] for k in edges.too_coarse]} have more meaningful values than levels can"
-                    " keep apart: replace each code by a statistic of its target, or use growth='trees'",
-                    stacklevel=2,
-                )
-            binning, sample = Binning(recipe, summary, edges, survey.sample.weights is not None), survey.sample
-            _log.debug("chose the edges")
-            return binning
-
+        fits_a_worker = has_room_twice(self._summary.row_count, self._summary.feature_count)
+        binning_for = partial(self._choose_binning, names, fits_a_worker)
         for grown in self._depth_first(binning_for) if fits_a_worker else self._in_shards(binning_for, on_pass):
-            yield _trees.from_bins(grown, recipe, binning, sample)
+            yield _trees.from_bins(grown, self._recipe, self._binning, self._sample)
+
+    def _choose_binning(self, names: Sequence[object], fits_a_worker: bool, survey: Survey) -> Binning:
+        _log.debug("surveyed")
+        edges = Edges.of(survey, self._recipe.classes, self._recipe.max_bins, may_be_wide=fits_a_worker)
+        if edges.too_coarse:
+            warnings.warn(
+                f"the features {[names[k] for k in edges.too_coarse]} have more meaningful values than levels can keep"
+                " apart: replace each code by a statistic of its target, or use growth='trees'",
+                stacklevel=2,
+            )
+        self._sample = survey.sample
+        self._binning = Binning(self._recipe, self._summary, edges, survey.sample.weights is not None)
+        _log.debug("chose the edges")
+        return self._binning
 
     def _depth_first(self, binning_for: Callable[[Survey], Binning]) -> Iterator[Any]:
         growing = DepthFirst(self._crew, self._recipe, self._summary, binning_for)
