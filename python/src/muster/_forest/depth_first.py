@@ -62,7 +62,7 @@ class DepthFirst:
             return
         with Job(crew.run, recipe, files) as job:
             binning, parts = self._bin(files, job.folder)
-            sent = list(map(job.for_workers, parts))
+            sent = map_on_threads("muster-forest", THREADS, job.for_workers, parts)
             _log.debug("binned")
             yield from job.grow(binning, row_count, sent)
 
