@@ -97,7 +97,8 @@ def test_the_rows_that_a_tree_sends_to_a_leaf_are_those_that_it_counted_there():
     X, y = with_codes(30_000)
     forest = RandomForestRegressor(1, bootstrap=False, min_samples_leaf=2, growth="levels", random_state=0)
     (tree,) = forest.fit(X, y).estimators_
-    assert tree.decision_path(X).sum(axis=0).tolist() == [tree.tree_.n_node_samples.tolist()]
+    counted = tree.tree_.n_node_samples * (tree.tree_.children_left < 0)
+    assert numpy.bincount(tree.apply(X), minlength=len(counted)).tolist() == counted.tolist()
     assert len(numpy.unique(tree.tree_.threshold[tree.tree_.feature == 1])) > 2000
 
 
