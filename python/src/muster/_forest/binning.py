@@ -8,7 +8,8 @@ from typing import NamedTuple
 import numpy
 
 from .edges import MOST_BINS, Edges
-from .recipe import GAP, Recipe, Rule
+from .loops.layout import GAP, Rule
+from .recipe import Recipe
 from .rows import MOST_COPIES, MOST_DRAWS, Array, Lots, Rows, power_of_two_above
 from .summary import Summary
 

@@ -6,12 +6,11 @@ import math
 import os
 import sys
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy
-from numpy.typing import NDArray
 
-Array = NDArray[Any]
+from .loops.layout import Array as Array
 
 #: A heavy row is drawn as several lighter ones, so that a whole weight means the same as repeating the row.
 MOST_COPIES = 16

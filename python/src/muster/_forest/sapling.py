@@ -7,8 +7,9 @@ import numpy
 from .binning import Binned, Binning
 from .loops import histograms
 from .loops.histograms import DEPTH, NODE, TRIED
+from .loops.layout import FEATURE, LEFT_CHILD
 from .loops.nodes import NO_MERIT
-from .recipe import FEATURE, LEFT_CHILD, Recipe
+from .recipe import Recipe
 from .rows import Array
 
 

@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 import numpy
 
 from .binning import Binned, Binning
-from .recipe import LEFT_CHILD, Recipe
+from .loops.layout import LEFT_CHILD
+from .recipe import Recipe
 from .rows import Array, Lots
 
 #: Of a worker's 2 GB.

@@ -10,8 +10,9 @@ from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
 from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
 
 from .._forest.binning import Binning
+from .._forest.loops.layout import FEATURE, GAPS_GO_LEFT, LEFT_CHILD
 from .._forest.out_of_bag import PlainTree
-from .._forest.recipe import FEATURE, GAPS_GO_LEFT, LEFT_CHILD, Recipe
+from .._forest.recipe import Recipe
 from .._forest.rows import Array, Lots, Rows
 
 if TYPE_CHECKING:

@@ -8,9 +8,8 @@ from typing import Any
 from numba import int64, uint64
 from numba.cpython.unsafe.numbers import trailing_zeros
 
-from ..recipe import FEATURE, GAP, GAPS_GO_LEFT, LEFT_CHILD
-from ..rows import Array
 from .compiling import compiled, inlined
+from .layout import FEATURE, GAP, GAPS_GO_LEFT, LEFT_CHILD, Array
 
 _TILE = 64
 

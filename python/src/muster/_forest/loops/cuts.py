@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy
 from numba import uint64
 
-from ..rows import Array
 from .compiling import compiled, inlined, prefetch
+from .layout import Array
 
 #: The columns of a row of the sample: how many rows it stands for, its weight, its influence on the target, whether
 #: it is a trial, and its first channel. Its amounts for that channel and perhaps the next come last.

@@ -7,9 +7,8 @@ from typing import NamedTuple
 from numba import int64, uint64
 from numba.cpython.unsafe.numbers import trailing_zeros
 
-from ..recipe import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Rule
-from ..rows import Array
 from .compiling import compiled, inlined, prefetch, take_marks
+from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array, Rule
 from .nodes import NO_MERIT, best_cut, child_key, may_split, shuffle, unshuffle
 
 _LINE_BYTES = 64

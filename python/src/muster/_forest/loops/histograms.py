@@ -4,9 +4,8 @@ from __future__ import annotations
 
 from numba import uint32
 
-from ..recipe import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Rule
-from ..rows import Array
 from .compiling import compiled
+from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array, Rule
 from .nodes import best_cut, child_key, may_split, shuffle, unshuffle
 
 #: The columns of a leaf that may yet be split: its number, depth, key, and how many columns it has tried.

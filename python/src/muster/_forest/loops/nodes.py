@@ -9,9 +9,8 @@ from typing import Any
 
 from numba import int64, uint64
 
-from ..recipe import Rule
-from ..rows import Array
 from .compiling import compiled, inlined
+from .layout import Array, Rule
 
 #: The share of a mean square that the floats' own rounding can leave in a variance.
 _FLOAT_NOISE = 2e-15
