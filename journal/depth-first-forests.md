@@ -13,7 +13,14 @@ One silent loss was left too. Codes whose effect shows only beside another featu
 A quiet machine with 32 virtual cores of an AMD EPYC, three alternating runs, by `python/bench/forest.py`. The times include opening the run and starting
 the workers. The loops were compiled already. Release 0.6.0 was not run again, so its figures above come from another machine.
 
-@F1@
+The million rows, from eight Parquet files, with three nodes and eight workers on eight cores, took **6.2 to 7.3 s**:
+
+| Starting workers and checking the files | The survey, and loading Numba | Edges | Binning | Loading the table, growing, and making scikit-learn's trees |
+|---|---|---|---|---|
+| 1.2-1.3 | 0.9-1.3 | 0.2-0.4 | 0.6 | 3.0-3.8 |
+
+Over five seeds such forests scored 0.803, where an earlier measurement of scikit-learn on the same rows has 0.805.
+@DAL@
 
 The same fit took 11.0 to 12.7 s on launched workers with no `storage=`, where 2.5 GB crossed the network in place of 21 MB.
 
@@ -32,7 +39,8 @@ With three workers or threads on three cores, and the nodes on others. The rows 
 | A regression of 40,000 × 28, 32 of 12 | 0.75-0.78 | 7.6-8.0 | 0.533, 0.531 |
 | A regression of 20,000 × 28, 16 with no limit | 0.57-0.60 | 2.2-2.3 | 0.491, 0.490 |
 
-@WIDE@ 400,000 rows took 2.7 to 3.4 s from 6 files and 3.3 s from 200, and gave the same model.
+The wide tables' scores move by 0.008 from seed to seed, and over six seeds the first had 0.589 against 0.593.
+ 400,000 rows took 2.7 to 3.4 s from 6 files and 3.3 s from 200, and gave the same model.
 
 ## The loop
 
