@@ -20,7 +20,7 @@ The million rows, from eight Parquet files, with three nodes and eight workers o
 | 1.2-1.3 | 0.9-1.3 | 0.2-0.4 | 0.6 | 3.0-3.8 |
 
 Over five seeds such forests scored 0.803, where an earlier measurement of scikit-learn on the same rows has 0.805.
-@DAL@
+oneDAL took 25 to 50 s in an earlier measurement on another machine, so the target of four times its speed is not yet shown side by side.
 
 The same fit took 11.0 to 12.7 s on launched workers with no `storage=`, where 2.5 GB crossed the network in place of 21 MB.
 
@@ -61,7 +61,18 @@ The roofline, for a drawn row and a level with ten columns tried, on a core that
 That is 21 ns at 3 GHz, or 28 if ten misses of 80 ns are in flight and nothing overlaps them. These machines have no counters of cycles or misses, so the table
 is arithmetic, and only times were measured.
 
-@ABLATION@
+Each trick was taken out by itself, on a busy machine. These are ms of CPU for one tree, in two rounds, and only the large factors stand out from the noise.
+The whole loop's best time on that machine was 555 ms, or 46 ns for a row and level, and the prototype's 533.
+
+| Variant | The million rows | The regression of 20,000 rows |
+|---|---|---|
+| The whole loop | 775, 865 | 66, 69 |
+| Looking at all 256 marks one by one | 1,190 | 206 |
+| Reading only by columns | 1,264, 1,361 | 47, 54 |
+| No copy by columns | 822, 793 | 50, 58 |
+| No fetching ahead | 720, 898 | 51, 88 |
+| No scan of its own for two sums to a bin | 787, 919 | 59, 74 |
+| With Numba's counting of references | 942, 942 | 84, 69 |
 
 A profile of oneDAL's forest of two such trees had 39% of its time in sorting and binning the columns, 32% in one routine of its tree builder, and 6% in its scan for a split.
 
