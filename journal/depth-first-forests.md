@@ -20,7 +20,8 @@ The million rows, from eight Parquet files, with three nodes and eight workers o
 | 1.2-1.3 | 0.9-1.3 | 0.2-0.4 | 0.6 | 3.0-3.8 |
 
 Over five seeds such forests scored 0.803, where an earlier measurement of scikit-learn on the same rows has 0.805.
-oneDAL took 25 to 50 s in an earlier measurement on another machine, so the target of four times its speed is not yet shown side by side.
+In a second sitting, in turns, Muster took 6.6 to 7.9 s and oneDAL 20.1 to 21.4 s from memory, scoring 0.800. That is **2.6 to 3.2 times as fast, where the target is four.**
+Half the time goes before the first tree, much of it on starting Python and importing PyArrow and Numba.
 
 The same fit took 11.0 to 12.7 s on launched workers with no `storage=`, where 2.5 GB crossed the network in place of 21 MB.
 
@@ -61,18 +62,20 @@ The roofline, for a drawn row and a level with ten columns tried, on a core that
 That is 21 ns at 3 GHz, or 28 if ten misses of 80 ns are in flight and nothing overlaps them. These machines have no counters of cycles or misses, so the table
 is arithmetic, and only times were measured.
 
-Each trick was taken out by itself, on a busy machine. These are ms of CPU for one tree, in two rounds, and only the large factors stand out from the noise.
-The whole loop's best time on that machine was 555 ms, or 46 ns for a row and level, and the prototype's 533.
+Each trick was taken out by itself. These are ms for one tree in three rounds, with all variants running at once on cores of their own at 2.4 GHz. The third round was the quietest.
+Its 516 ms are 43 ns for a row and level, where the roofline at that clock is 26 to 33. The first five levels take 13 ms each, the next eight about 23, and the last seven 37.
 
 | Variant | The million rows | The regression of 20,000 rows |
 |---|---|---|
-| The whole loop | 775, 865 | 66, 69 |
-| Looking at all 256 marks one by one | 1,190 | 206 |
-| Reading only by columns | 1,264, 1,361 | 47, 54 |
-| No copy by columns | 822, 793 | 50, 58 |
-| No fetching ahead | 720, 898 | 51, 88 |
-| No scan of its own for two sums to a bin | 787, 919 | 59, 74 |
-| With Numba's counting of references | 942, 942 | 84, 69 |
+| The whole loop | 749, 727, 516 | 68, 52, 43 |
+| Looking at all 256 marks one by one | 881, 661, 685 | 139, 110, 107 |
+| Reading only by columns | 1,106, 1,300, 856 | 43, 62, 42 |
+| No copy by columns | 815, 887, 720 | 49, 67, 41 |
+| No fetching ahead | 653, 825, 554 | 47, 60, 41 |
+| No scan of its own for two sums to a bin | 730, 741, 518 | 62, 66, 42 |
+| With Numba's counting of references | 627, 750, 538 | 55, 75, 45 |
+
+The last three gained nothing that stands out from the noise. Nor did other sizes of tiles, or changing to rows at an 8th or a 128th of the table.
 
 A profile of oneDAL's forest of two such trees had 39% of its time in sorting and binning the columns, 32% in one routine of its tree builder, and 6% in its scan for a split.
 
