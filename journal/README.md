@@ -57,6 +57,7 @@ bug whose cause teaches something.
 - [LightGBM over Muster](lightgbm.md)
 - [Bins that have no cliff, and training on the data that was given](bins.md)
 - [The path of a call of a run's executor](executor-batches.md)
+- [Forests that grow depth first on a table that fits one worker](depth-first-forests.md)
 
 ## Small calls and rounds
 
