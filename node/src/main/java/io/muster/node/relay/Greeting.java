@@ -4,7 +4,6 @@ import io.muster.placement.map.ListedNodes;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
-import io.muster.protocol.Versions;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -16,7 +15,7 @@ final class Greeting {
     static void write(ByteWriter out, long version, RelayNode home, RandomGenerator random) {
         out.varint(version).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
         writeNodes(out.varint(home.announcedTime()), home, random);
-        out.text(home.address()).varint(Versions.CURRENT);
+        out.text(home.address());
     }
 
     static void writeNodes(ByteWriter out, RelayNode home, RandomGenerator random) {

@@ -79,11 +79,10 @@ final class TurnDesk {
 
         underWay++;
         try {
-            if (method.equals(TurnCalls.CHECK_ERAS) || method.equals(TurnCalls.EXPECT_ERAS)) {
-                Long expected = method.equals(TurnCalls.EXPECT_ERAS) ? arguments.integer("DIGEST") : null;
+            if (method.equals(TurnCalls.CHECK_ERAS)) {
                 int[] groups = groupsIn(arguments);
                 underWay--; // A check ends with its session.
-                eraChecks.beforeCheckpoint(groups, expected, tag, isGone);
+                eraChecks.beforeCheckpoint(groups, tag, isGone);
                 return groups;
             } else if (underWay > MOST_UNDER_WAY) {
                 answer(tag, Admission.BUSY);

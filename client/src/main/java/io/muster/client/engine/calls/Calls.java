@@ -91,8 +91,7 @@ public final class Calls extends LinkedItems<Call> {
     }
 
     public void answer(Call call, Result result, long now) {
-        // A guard's refusal says nothing of earlier copies, which it may have let pass.
-        Result told = !call.retry ? result : call.guard == null ? result.ofRetry() : result.inDoubt();
+        Result told = call.retry ? result.ofRetry() : result;
         remove(call);
         if (result.status() == Status.CONFLICT && call.identity instanceof Identity.Generated used && used.renumber()) {
             call.retry = false;
