@@ -21,7 +21,7 @@ from conftest import eventually, fails_with, fill_quota, output_of, python
 
 import muster
 import muster.worker
-from muster._run import board, fleet, progress, results
+from muster._run import board, progress, results
 from muster._run.board import Board, patiently
 from muster._run.data import Store
 from muster._run.pickling import LARGE_BYTES
@@ -359,7 +359,7 @@ def test_a_call_for_which_no_worker_has_time_fails(name):
 
 
 def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):
-    monkeypatch.setattr(fleet, "_FIRST_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr("muster._fleet.launched._FIRST_PAUSE_SECONDS", 0.001)
     outcomes = iter([False, False, True])
 
     def launch(event):

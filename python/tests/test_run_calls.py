@@ -24,7 +24,7 @@ from joblib import Parallel, delayed
 import muster
 import muster.worker
 from muster import _run_token
-from muster._run import board, fleet, intake
+from muster._run import board, intake
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -315,7 +315,9 @@ def test_large_values_travel_after_the_main_thread_has_ended(name):
 
 def test_a_worker_whose_place_has_gone_to_another_begins_no_more_calls(name, monkeypatch):
     leases, ended, try_acquire = [], [], muster.Semaphore.try_acquire
-    monkeypatch.setattr(fleet, "_SECONDS_SURE_OF_PLACE", 0)  # No real lease ends as soon as this one does.
+    monkeypatch.setattr(
+        "muster._fleet.places._SECONDS_SURE_OF_PLACE", 0
+    )  # No real lease ends as soon as this one does.
     monkeypatch.setattr(muster.Semaphore, "try_acquire", lambda own: leases.append(try_acquire(own)) or leases[-1])
     with muster.Run(name, 1, launch=lambda event: ended.append(muster.worker.handler({**event, "idle": 600}))) as night:
         night.executor.submit(int).result()
@@ -334,8 +336,8 @@ def test_launches_that_are_all_late_do_not_fail_a_run(name, monkeypatch):
             client.map("run/durations").set("abs", 90.0)  # So that each worker makes one call.
         in_thread({**event, "seconds": 100})
 
-    monkeypatch.setattr(fleet, "_FIRST_PAUSE_SECONDS", 0.0001)
-    monkeypatch.setattr(fleet, "_SECONDS_TO_COME", 0.3)
+    monkeypatch.setattr("muster._fleet.launched._FIRST_PAUSE_SECONDS", 0.0001)
+    monkeypatch.setattr("muster._fleet.launched._SECONDS_TO_COME", 0.3)
     monkeypatch.setattr(muster.Semaphore, "available", lambda _: 1)  # No look at the places finds one at work.
     with muster.Run(name, workers=1, launch=launch) as night:
         assert list(night.executor.map(abs, range(12))) == list(range(12))
@@ -347,7 +349,7 @@ def test_no_run_token_is_quoted_from_a_failed_launch_call_or_task(night, name, m
     def fail(_):
         raise subprocess.CalledProcessError(127, ["env", f"MUSTER_TOKEN={token}"])
 
-    monkeypatch.setattr(fleet, "_FIRST_PAUSE_SECONDS", 0.0001)
+    monkeypatch.setattr("muster._fleet.launched._FIRST_PAUSE_SECONDS", 0.0001)
     with muster.Run(f"{name}-launched", workers=1, launch=fail) as launched:
         errors = [launched.executor.submit(int).exception(), night.executor.submit(fail, 0).exception()]
     assert errors[1].returncode == 127

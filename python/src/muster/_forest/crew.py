@@ -17,10 +17,10 @@ import cloudpickle
 
 from .. import worker
 from .._errors import OutcomeUnknownError, Status
+from .._fleet.local import LocalFleet
 from .._handle import Blocking
 from .._release import RELEASE
 from .._run.board import patiently
-from .._run.fleet import LocalFleet
 from .._run.reuse import PureFunction
 from .._run.run import Run
 from .._run.serving import MARGIN

@@ -15,6 +15,9 @@ from typing import Any, Callable
 
 from .._client import Client
 from .._errors import DidNotHappenError, MusterError, Status
+from .._fleet import Event
+from .._fleet.launched import LaunchedFleet
+from .._fleet.local import LocalFleet
 from .._handle import Blocking
 from .._namespaces import Namespace
 from .._objects import Counter
@@ -23,7 +26,6 @@ from .cancelling import GONE
 from .cores import own_cores
 from .data import Inputs, Store, clear_before
 from .executor import Executor
-from .fleet import Event, LaunchedFleet, LocalFleet
 from .pickling import Shared, SharedPickler
 from .storage import delete_folder, folder_in
 

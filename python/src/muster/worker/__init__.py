@@ -7,8 +7,8 @@ from collections.abc import Mapping
 from typing import Any
 
 from .._client import Client
+from .._fleet.places import Place
 from .._run.board import Board, patiently
-from .._run.fleet import Place
 from .._run.serving import Worker, current_worker
 from .._run.stranding import SECONDS_WITHOUT_CLUSTER, closed_if_stranded
 

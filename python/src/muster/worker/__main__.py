@@ -15,8 +15,8 @@ import time
 from contextlib import suppress
 
 from .._errors import MusterError, Status
+from .._fleet.local import CANNOT_JOIN, SECONDS_TO_UNWIND
 from .._run.code import current_folders
-from .._run.fleet import CANNOT_JOIN, SECONDS_TO_UNWIND
 from .._run.serving import busy
 from . import IDLE_SECONDS, handler
 

@@ -1,0 +1,4 @@
+"""The ways to keep a run's workers alive. A fleet is tended from one thread."""
+
+#: What a worker is told. As a variable of its environment, a key is in capitals after `MUSTER_`.
+Event = dict[str, str]
