@@ -11,7 +11,7 @@ from fsspec.implementations.memory import MemoryFileSystem
 
 import muster
 import muster.worker
-from muster._run import cores
+from muster._run import cores, storage
 
 
 class Buckets(MemoryFileSystem):
@@ -77,3 +77,24 @@ def test_the_environment_gives_the_storage_unless_the_program_does(given, tmp_pa
     with muster.Run(uuid.uuid4().hex, 1, launch=in_thread, storage=given and tmp_path / given) as night:
         assert added_on(night) == 800_000
         assert [folder.name for folder in tmp_path.iterdir()] == [given or "default"]
+
+
+@pytest.mark.parametrize("size", [0, -1, "2G", True, float("nan")])
+def test_a_workers_memory_is_a_positive_number(size):
+    with pytest.raises(ValueError, match="worker_memory"):
+        muster.Run("never opened", 0, worker_memory=size)
+
+
+@pytest.mark.usefixtures("run")
+@pytest.mark.parametrize("ending", [muster.Run.close, muster.Run.cancel])
+def test_a_jobs_leftovers_go_when_its_run_ends(tmp_path, ending):
+    night = muster.Run(uuid.uuid4().hex, 0)
+    storage.write(f"{tmp_path}/job", "part", memoryview(b"rows"))
+    assert storage.read(f"{tmp_path}/job", "part", 1, 3) == b"ow"
+    night.client.map("totals").set("root", 1)
+    night._board.leftovers.set("job", [night._driver, f"{tmp_path}/job", ["totals"]])
+    ending(night)
+    assert not list(tmp_path.iterdir())
+    if ending is muster.Run.close:
+        with muster.Client(namespace=night.namespace) as client:
+            assert client.map("totals").size() == client.map("run/leftovers").size() == 0

@@ -43,6 +43,8 @@ class Board:
         self.drivers = client.counter("run/drivers")
         #: For the name of each piece of large data: its size, its folder, and the last driver that may need it.
         self.data = client.map("run/data")
+        #: For each job's working data: the last driver that may need it, its folder if any, and the names of its maps.
+        self.leftovers = client.map("run/leftovers")
         #: The most seconds that a call has taken, by function.
         self.durations = client.map("run/durations")
         #: The launches whose workers have yet to come.

@@ -9,7 +9,7 @@ from typing import Any, Callable
 
 from .._errors import DidNotHappenError, Status
 from . import storage
-from .board import Board, last_of_generation, patiently, persistently, quota_of
+from .board import Board, last_of_generation, patiently, persistently, quota_of, without_deadline
 from .pickling import Parts, digest_of
 from .threads import map_on_threads
 
@@ -90,14 +90,25 @@ def clear_before(board: Board, driver: int) -> None:
             if last_reader < driver:
                 _delete(board, name, size, folder)
             after = name
+    for job, (last_reader, folder, maps) in patiently(board.leftovers.all).items():
+        if last_reader < driver:
+            if folder:
+                _delete_files(storage.delete_folder, folder)
+            for name in maps:
+                patiently(without_deadline(board.client).map(name).delete)
+            patiently(board.leftovers.remove, job)
+
+
+def _delete_files(delete: Callable[..., None], *place: str) -> None:
+    try:
+        delete(*place)
+    except Exception as error:  # An earlier driver's storage may be out of reach for good.
+        logging.getLogger("muster").warning("The run's %s cannot be deleted: %r", place[-1].rpartition("/")[2], error)
 
 
 def _delete(board: Board, name: str, size: int, folder: str | None) -> None:
     if folder:
-        try:
-            storage.delete(folder, name)
-        except Exception as error:  # An earlier driver's storage may be out of reach for good.
-            logging.getLogger("muster").warning("The run's file %s cannot be deleted: %r", name, error)
+        _delete_files(storage.delete, folder, name)
     else:
         for start in range(0, size, _PART_BYTES):
             patiently(board.part(name, start // _PART_BYTES).delete)

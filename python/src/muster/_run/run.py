@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import math
 import os
 import sys
 import threading
@@ -11,6 +12,7 @@ from concurrent.futures import BrokenExecutor
 from contextlib import suppress
 from functools import partial
 from importlib.util import find_spec
+from numbers import Real
 from typing import Any, Callable
 
 from .._client import Client
@@ -45,6 +47,7 @@ class Run:
         *,
         launch: Callable[[Event], object] | None = None,
         storage: str | os.PathLike[str] | None = None,
+        worker_memory: int = 2 << 30,
         reuse: bool = False,
         ttl: float | None = _WEEK_SECONDS,
         cluster: str | Sequence[str] | None = None,
@@ -58,6 +61,7 @@ class Run:
                 is a dict of strings. Default: workers are processes of this machine.
             storage: An fsspec URL that all workers can reach, for large data. Default: `MUSTER_STORAGE`, and
                 without that the data is kept in the cluster.
+            worker_memory: The bytes that one worker may use, which set the size of a forest's parts and subtrees.
             reuse: Whether a call may get the result of an equal one that an earlier driver made before it failed.
                 Nobody checks the files that such a call has read. Forests carry on either way.
             ttl: For how many seconds the namespace is kept from now on, or None for ever.
@@ -68,6 +72,9 @@ class Run:
             raise ValueError(f"a run cannot have {workers!r} workers")
         if launch is not None and not callable(launch):
             raise TypeError(f"launch must be a callable that starts a worker, not {launch!r}")
+        if not isinstance(worker_memory, Real) or isinstance(worker_memory, bool) or not 1 <= worker_memory < math.inf:
+            raise ValueError(f"worker_memory must be a positive number of bytes, not {worker_memory!r}")
+        self.worker_memory = int(worker_memory)
         if not isinstance(reuse, bool):  # The text "false" from a scheduler's settings would count as true.
             raise TypeError(f"reuse must be True or False, not {reuse!r}")
         with Client(cluster, **settings) as opener:
@@ -138,16 +145,19 @@ class Run:
 
     def cancel(self) -> None:
         """Drops the namespace, which fails the futures and all waiters, and interrupts the workers' calls."""
+        folders = [self._folder]
         try:
             with self._cancelling:
                 self._is_left = True
                 self.executor._end(BrokenExecutor("the run has been cancelled"))
+                with suppress(MusterError):
+                    folders += [folder for _, folder, _ in self.client.map(self._board.leftovers.name).all().values()]
                 self.client.namespaces.drop(self.namespace)
         finally:
             self._leave()
-        if self._folder:
+        for folder in filter(None, folders):
             with suppress(OSError):  # A worker elsewhere may still be writing there.
-                delete_folder(self._folder)
+                delete_folder(folder)
 
     def __enter__(self) -> Run:
         atexit.unregister(self._end_with_program)

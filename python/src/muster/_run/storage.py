@@ -28,6 +28,11 @@ def write(folder: str, name: str, data: memoryview) -> None:
             _sync(changed)
 
 
+def read(folder: str, name: str, start: int | None = None, end: int | None = None) -> bytes:
+    files, path = _locate(folder)
+    return bytes(files.cat_file(f"{path}/{name}", start=start, end=end))
+
+
 def read_into(data: memoryview, folder: str, name: str) -> None:
     files, path = _locate(folder)
     with files.open(f"{path}/{name}", "rb") as file:
