@@ -12,7 +12,6 @@ from concurrent.futures import BrokenExecutor
 from contextlib import suppress
 from functools import partial
 from importlib.util import find_spec
-from numbers import Real
 from typing import Any, Callable
 
 from .._client import Client
@@ -72,7 +71,7 @@ class Run:
             raise ValueError(f"a run cannot have {workers!r} workers")
         if launch is not None and not callable(launch):
             raise TypeError(f"launch must be a callable that starts a worker, not {launch!r}")
-        if not isinstance(worker_memory, Real) or isinstance(worker_memory, bool) or not 1 <= worker_memory < math.inf:
+        if isinstance(worker_memory, (str, bool)) or not 1 <= worker_memory < math.inf:
             raise ValueError(f"worker_memory must be a positive number of bytes, not {worker_memory!r}")
         self.worker_memory = int(worker_memory)
         if not isinstance(reuse, bool):  # The text "false" from a scheduler's settings would count as true.
