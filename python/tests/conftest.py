@@ -3,6 +3,7 @@ import importlib.util
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -13,11 +14,12 @@ from pathlib import Path
 
 import pytest
 from proxy import Proxy
+from s3_server import BUCKET, s3_server
 
 import muster
 
 ROOT = Path(__file__).resolve().parents[2]
-CLUSTER_FIXTURES = {"cluster", "doomed_cluster", "lone_node", "other", "secured", "upgraded"}
+CLUSTER_FIXTURES = {"cluster", "doomed_cluster", "lone_node", "other", "s3", "secured", "upgraded"}
 
 # These nodes do not live long enough to repay the optimizing compiler.
 os.environ.setdefault("MUSTER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xms64m")
@@ -86,7 +88,8 @@ def free_ports(count):
     """The first of `count` in a row, below those that the system gives to outgoing connections."""
     # Each process of a parallel run has its own, since a port is free while its node is down.
     lowest = 13000 + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw3").removeprefix("gw"))
-    for first in random.sample(range(lowest, lowest + 100 - count, count), 20):
+    firsts = range(lowest, lowest + 100 - count, count)
+    for first in random.sample(firsts, min(20, len(firsts))):
         with contextlib.ExitStack() as held, contextlib.suppress(OSError):
             for port in range(first, first + count):
                 held.enter_context(socket.socket()).bind(("127.0.0.1", port))
@@ -141,6 +144,28 @@ def run(cluster, monkeypatch):
 def client(run):
     with muster.Client(namespace=run) as client:
         yield client
+
+
+@pytest.fixture(scope="session")
+def s3_environment(tmp_path_factory):
+    if "CI" not in os.environ and (lacks("s3fs") or not shutil.which("weed")):
+        pytest.skip("needs s3fs and SeaweedFS")
+    with s3_server(tmp_path_factory.mktemp("s3"), free_ports(8)) as environment:
+        yield environment
+
+
+@pytest.fixture
+def s3(s3_environment, monkeypatch):
+    """The URL of an empty folder on a real S3 server, which this process and those that it starts reach by default."""
+    import fsspec
+
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    for name, value in s3_environment.items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setitem(fsspec.config.conf, "s3", {"endpoint_url": s3_environment["AWS_ENDPOINT_URL"]})
+    fsspec.filesystem("s3").makedirs(BUCKET, exist_ok=True)
+    return f"s3://{BUCKET}/{uuid.uuid4().hex}"
 
 
 @pytest.fixture

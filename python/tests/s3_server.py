@@ -1,0 +1,60 @@
+"""SeaweedFS, a real S3 server, on loopback."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import time
+
+BUCKET = "lake"
+
+
+@contextlib.contextmanager
+def s3_server(folder, first_port):
+    """Takes eight ports. Yields the environment in which s3fs reaches it, and nothing else."""
+    keys = {"accessKey": "dummy", "secretKey": "dummy"}
+    (folder / "s3.json").write_text(
+        json.dumps({"identities": [{"name": "tests", "credentials": [keys], "actions": ["Admin", "Read", "Write"]}]})
+    )
+    names = [f"{part}.port{kind}" for part in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
+    options = {
+        **dict(zip(names, range(first_port, first_port + 8))),
+        "dir": folder,
+        "ip": "127.0.0.1",
+        "s3": "true",
+        "s3.config": folder / "s3.json",
+        "s3.port.iceberg": 0,
+        "master.peers": "none",
+        "master.telemetry": "false",
+        "master.volumeSizeLimitMB": 1024,
+        "volume.max": 32,
+        "volume.minFreeSpace": 0,
+    }
+    command = ["weed", "server", *(f"-{name}={value}" for name, value in options.items())]
+    with open(folder / "log", "w") as log, subprocess.Popen(command, cwd=folder, stdout=log, stderr=log) as server:
+        try:
+            deadline = time.monotonic() + 120
+            while not _is_listening(first_port):
+                assert server.poll() is None, (folder / "log").read_text()
+                assert time.monotonic() < deadline, (folder / "log").read_text()
+                time.sleep(0.05)
+            yield {
+                "AWS_ENDPOINT_URL": f"http://127.0.0.1:{first_port}",
+                "FSSPEC_S3_ENDPOINT_URL": f"http://127.0.0.1:{first_port}",
+                "AWS_ACCESS_KEY_ID": keys["accessKey"],
+                "AWS_SECRET_ACCESS_KEY": keys["secretKey"],
+                "AWS_DEFAULT_REGION": "us-east-1",
+                "AWS_EC2_METADATA_DISABLED": "true",
+                "AWS_CONFIG_FILE": os.devnull,
+                "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+                "NO_PROXY": "127.0.0.1",
+                "no_proxy": "127.0.0.1",
+            }
+        finally:
+            server.kill()
+
+
+def _is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
