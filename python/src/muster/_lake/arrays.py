@@ -1,0 +1,29 @@
+"""Arrow's columns as NumPy's arrays. PyArrow's own way imports pandas, which takes a worker 0.4 s."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+
+
+def as_array(column: Any, dtype: Any, gap: float = 0) -> Array:
+    """Of a column that has this type, or of truths. It may share the column's memory."""
+    parts = [_values_of(chunk, dtype, gap) for chunk in getattr(column, "chunks", [column]) if len(chunk)]
+    return parts[0] if len(parts) == 1 else numpy.concatenate([numpy.empty(0, dtype), *parts])
+
+
+def _values_of(chunk: Any, dtype: Any, gap: float) -> Array:
+    validity, data = chunk.buffers()
+    end = chunk.offset + len(chunk)
+    values = (_bits_in(data, end) if dtype is bool else numpy.frombuffer(data, dtype, end))[chunk.offset :]
+    if not chunk.null_count:
+        return values
+    return numpy.where(_bits_in(validity, end)[chunk.offset :], values, numpy.array(gap, dtype))
+
+
+def _bits_in(buffer: Any, count: int) -> Array:
+    return numpy.unpackbits(numpy.frombuffer(buffer, numpy.uint8), count=count, bitorder="little").view(bool)

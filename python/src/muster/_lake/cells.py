@@ -1,0 +1,156 @@
+"""The cells of a piece of a table, as features, targets and weights."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from decimal import Decimal
+from typing import Any, NamedTuple, NoReturn
+
+import numpy
+import pyarrow
+
+from .arrays import Array, as_array
+from .labels import MISSING, Labels
+from .written import UNDECLARED, numbers_in
+
+_EXTENSION = b"ARROW:extension:name"
+_kinds = pyarrow.types
+
+
+def is_text(kind: Any) -> bool:
+    return str(kind).removeprefix("large_").removesuffix("_view") in ("string", "binary")
+
+
+def is_number(kind: Any) -> bool:
+    return any(
+        is_kind(kind) for is_kind in (_kinds.is_boolean, _kinds.is_integer, _kinds.is_floating, _kinds.is_decimal)
+    )
+
+
+def is_extension(field: Any) -> bool:
+    """PyArrow reads one, such as pandas's periods, as bare numbers where nobody has registered it."""
+    return isinstance(field.type, pyarrow.BaseExtensionType) or _EXTENSION in (field.metadata or {})
+
+
+class Cells(NamedTuple):
+    arrow: Any
+    label: str
+    weight: str | None
+    url: str
+    #: In its file.
+    rows_before: int = 0
+
+    @property
+    def row_count(self) -> int:
+        return int(self.arrow.num_rows)
+
+    def numbers(self, names: Sequence[str]) -> Array:
+        """A row for each row, laid out by columns. A gap is NaN."""
+        columns = numpy.empty((len(names), self.row_count), numpy.float32)
+        for name, column in zip(names, columns):
+            with numpy.errstate(over="ignore"):
+                column[:] = self.exact_numbers(name)
+            self._refuse_any(numpy.isinf(column), name, "is infinite or too large")
+        return columns.T
+
+    def exact_numbers(self, name: str) -> Array:
+        column = self._decoded(name)
+        if column.type == pyarrow.float32():
+            return as_array(column, numpy.float32, numpy.nan)
+        if is_text(column.type):
+            numbers, is_bad = numbers_in(self._as_text(column, name))
+            if is_bad.any():
+                row = int(is_bad.argmax())
+                found = f"row {self.rows_before + row + 1} has {column[row].as_py()[:80]!r}"
+                self._refuse(name, f"must hold numbers such as -1234.5, but {found}{self._remedy(name)}")
+            return numbers
+        if not is_number(column.type) and not _kinds.is_null(column.type):
+            self._refuse(name, f"must hold numbers, but holds {column.type}{self._remedy(name)}")
+        return as_array(column.cast(pyarrow.float64(), safe=False), numpy.float64, numpy.nan)
+
+    def texts(self, name: str) -> tuple[Any, Array]:
+        """The values of a category, and which each row has, or -1 for a gap. A value may repeat, or have no row."""
+        column = self.arrow[name]
+        if not _kinds.is_dictionary(column.type):
+            column = self._as_text(column, name).dictionary_encode()
+        column = column.combine_chunks()
+        values = self._as_text(column.dictionary, name)
+        which = as_array(column.indices.cast(pyarrow.int32()), numpy.int32, -1)
+        is_gap = as_array(values.is_null(), bool)
+        if self._is_undeclared(name):
+            from pyarrow import compute
+
+            values = compute.utf8_trim_whitespace(values)
+            is_gap = as_array(compute.match_substring_regex(values, f"^({MISSING.pattern}|)$"), bool, True)
+        return values, numpy.where(numpy.append(is_gap, True)[which], -1, which) if is_gap.any() else which
+
+    def weights(self) -> Array | None:
+        if self.weight is None:
+            return None
+        weights = self._whole_column(self.weight)
+        self._refuse_any(weights < 0, self.weight, "is negative")
+        return weights
+
+    def targets(self) -> Array:
+        return self._whole_column(self.label)
+
+    def labels(self) -> tuple[Labels, Array]:
+        """The distinct labels, and which of them each row has."""
+        from pyarrow import compute
+
+        name, column = self.label, self._decoded(self.label)
+        kind = column.type
+        self._refuse_any(as_array(column.is_null(nan_is_null=True), bool), name, "is missing")
+        if is_extension(self.arrow.field(name)) or _kinds.is_time(kind):
+            self._refuse(name, "must hold numbers, text, dates, timestamps or durations: save it as text")
+        is_plain = _kinds.is_temporal(kind) or (is_number(kind) and not _kinds.is_decimal(kind))
+        if not is_plain:
+            column = self._as_text(column, name)
+            column = compute.utf8_trim_whitespace(column) if self._is_undeclared(name) else column
+        encoded = column.combine_chunks().dictionary_encode()
+        which = as_array(encoded.indices, numpy.int32).astype(numpy.intp)
+        first_rows = numpy.maximum.accumulate(which).searchsorted(range(len(encoded.dictionary))) + self.rows_before
+        if not is_plain:
+            texts = encoded.dictionary.to_pylist()
+            self._refuse_any(numpy.array([not text for text in texts], bool)[which], name, "is missing")
+            dtype = None if self._is_undeclared(name) else numpy.dtype(object if _kinds.is_decimal(kind) else str)
+            return Labels(texts, first_rows.tolist(), dtype), which
+        if _kinds.is_temporal(kind):
+            values = encoded.dictionary.to_numpy(zero_copy_only=False)
+        else:
+            values = numpy.array(
+                encoded.dictionary.to_pylist(), {"halffloat": "f2", "float": "f4"}.get(str(kind), str(kind))
+            )
+        self._refuse_any(numpy.isinf(values)[which], name, "is infinite")
+        distinct = values.view(numpy.int64) if values.dtype.kind == "m" else values
+        texts = [str(Decimal(float(each)) if values.dtype.kind == "f" and each % 1 == 0 else each) for each in distinct]
+        return Labels(texts, first_rows.tolist(), values.dtype), which
+
+    def _whole_column(self, name: str) -> Array:
+        numbers = self.exact_numbers(name).astype(numpy.float64)
+        self._refuse_any(numpy.isinf(numbers), name, "is infinite or too large")
+        self._refuse_any(numpy.isnan(numbers), name, "is missing")
+        return numbers
+
+    def _decoded(self, name: str) -> Any:
+        column = self.arrow[name]
+        return column.cast(column.type.value_type) if _kinds.is_dictionary(column.type) else column
+
+    def _as_text(self, column: Any, name: str) -> Any:
+        try:
+            return column.cast(pyarrow.large_string())
+        except pyarrow.ArrowException as error:
+            self._refuse(name, f"must hold numbers or text: {error}{self._remedy(name)}")
+
+    def _is_undeclared(self, name: str) -> bool:
+        return bool(self.arrow.field(name).metadata == UNDECLARED)
+
+    def _remedy(self, name: str) -> str:
+        return "" if name in (self.label, self.weight) else f": mend it, or leave it out with exclude={[name]}"
+
+    def _refuse_any(self, is_bad: Array, name: str, what: str) -> None:
+        if is_bad.any():
+            self._refuse(name, f"{what} in row {self.rows_before + is_bad.argmax() + 1}")
+
+    def _refuse(self, name: str, what: str) -> NoReturn:
+        raise ValueError(f"{self.url}: column {name!r} {what}") from None

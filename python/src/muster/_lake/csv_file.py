@@ -1,0 +1,194 @@
+"""A CSV file as people save it. It reads all that the Java example's `CsvFile` does."""
+
+from __future__ import annotations
+
+import csv
+import io
+import re
+import unicodedata
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import suppress
+from itertools import islice
+from typing import Any
+
+import numpy
+import pyarrow
+import pyarrow.compute
+import pyarrow.csv
+
+from .arrays import Array, as_array
+from .written import INVISIBLE, UNDECLARED, is_number_or_gap
+
+_SEPARATORS = ",;\t|"
+ROWS_SEARCHED_FOR_HEADER = 20
+_LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
+
+
+class CsvFile:
+    index: Sequence[object] = ()
+
+    def __init__(self, data: bytes, landmark: str | None) -> None:
+        """The header, and with it the separator, is found by the name of the column `landmark`."""
+        if data.startswith((b"\xff\xfe", b"\xfe\xff")) or b"\0" in data[:100]:
+            raise ValueError("it is neither Parquet nor CSV in UTF-8")
+        data = data.replace(b"\xef\xbb\xbf", b"")  # Files that were joined have a byte-order mark each.
+        self._separator, self.names, end = _header_in(data, landmark)
+        self._lines_before = len(_LINE.findall(data, 0, end))
+        self._body = data[end:].rstrip(b" \r\n")
+        self._table: Any = None
+        self._place_of = {name: place for place, name in enumerate(self.names)}
+        self._by_folded = {name.casefold(): name for name in self.names}
+        spelt = self.spelling_of(landmark or "")
+        self._landmark = self._place_of.get(spelt, 0)
+        self.is_empty = not re.search(rb'[^\s,;|"]', self._body)
+
+    def spelling_of(self, name: str) -> str:
+        """This file's, which may differ in letter case and in spaces."""
+        return _tidy(name) if _tidy(name) in self._place_of else self._by_folded.get(_tidy(name).casefold(), name)
+
+    def read(self, names: Sequence[str], texts: Collection[str], share: tuple[int, int]) -> tuple[Any, int]:
+        """As a `ParquetFile` does, but every cell is text, and the first share has all the rows."""
+        places = [self._place_of[name] for name in names]
+        if b'"' in self._body:
+            numeric = [self._place_of[name] for name in names if name not in texts]
+            self._refuse_swallowed_rows(self._table_for(places), places, numeric)
+        schema = pyarrow.schema([pyarrow.field(name, pyarrow.string(), metadata=UNDECLARED) for name in names])
+        return pyarrow.Table.from_arrays(self.columns(names), schema=schema).slice(0, 0 if share[0] else None), 0
+
+    def columns(self, names: Sequence[str]) -> list[Any]:
+        table, columns = self._table_for([self._place_of[name] for name in names]), []
+        for name in names:
+            try:
+                columns.append(table.column(self._place_of[name]).cast(pyarrow.string()))
+            except pyarrow.ArrowInvalid:
+                raise ValueError(f"column {name!r} is not in UTF-8: save the file as CSV UTF-8") from None
+        return columns
+
+    def _table_for(self, places: list[int]) -> Any:
+        """Of all the columns. A row may end after the last that is wanted."""
+        if self._table is None:
+            self._table = self._without_stray_rows(self._parsed(1 + max([self._landmark, *places])))
+        return self._table
+
+    def _parsed(self, cells_needed: int) -> Any:
+        body = self._body
+        has_padded_quotes = b' "' in body and re.search(rb'(?:^|[\r\n%b]) +"' % self._separator.encode(), body)
+        if not has_padded_quotes:
+            with suppress(pyarrow.ArrowInvalid):
+                return self._as_bytes(body)
+        try:
+            return self._as_bytes(self._evened(cells_needed))
+        except (csv.Error, pyarrow.ArrowInvalid):
+            raise ValueError("it has a quote that is not closed, or an overlong cell") from None
+
+    def _as_bytes(self, body: bytes) -> Any:
+        names = list(map(str, range(len(self.names))))
+        return pyarrow.csv.read_csv(
+            pyarrow.BufferReader(body + b"\n"),
+            # A block must hold a row, however wide the table.
+            pyarrow.csv.ReadOptions(column_names=names, block_size=max(1 << 20, len(names) << 12)),
+            # If it expects no line breaks in cells, PyArrow silently drops the rest of a block after an open quote.
+            pyarrow.csv.ParseOptions(delimiter=self._separator, newlines_in_values=True),
+            pyarrow.csv.ConvertOptions(
+                column_types=dict.fromkeys(names, pyarrow.binary()), null_values=[""], strings_can_be_null=True
+            ),
+        )
+
+    def _evened(self, cells_needed: int) -> bytes:
+        """The slow way, for rows with more or fewer cells than the header, and for spaces before quotes."""
+        width, named = len(self.names), _filled(self.names)
+        usual = Counter(len(row) for _, row in self._rows()).most_common(1)
+        evened = io.StringIO()
+        writer = csv.writer(evened, delimiter=self._separator)
+        for line, row in self._rows():
+            count, filled = len(row), _filled(row)
+            # If the last column may be empty, a row with a decimal comma or a missing cell can still fill the others.
+            is_like_others = count == usual[0][0] or (min(count, usual[0][0]) >= named and filled <= usual[0][0])
+            if count < cells_needed or filled > width or (cells_needed < width < count and count != usual[0][0]):
+                raise ValueError(f"line {line} has {count} cells, but the header has {width}")
+            if cells_needed < width and not is_like_others:
+                raise ValueError(f"line {line} has {count} cells, but most lines have {usual[0][0]}")
+            writer.writerow(row[:width] + [""] * (width - count))
+        return evened.getvalue().encode("utf-8", "surrogateescape")
+
+    def _rows(self) -> Iterator[tuple[int, list[str]]]:
+        text = io.TextIOWrapper(io.BytesIO(self._body), "utf-8", "surrogateescape", newline="")
+        reader = csv.reader(text, delimiter=self._separator, skipinitialspace=True)
+        return ((self._lines_before + reader.line_num, row) for row in reader if any(map(_tidy, row)))
+
+    def _without_stray_rows(self, table: Any) -> Any:
+        """Those are empty, or repeat the header."""
+        pattern = rf"^(\s|{INVISIBLE})*(\Q{self.names[self._landmark]}\E)?(\s|{INVISIBLE})*$"
+        column = table.column(self._landmark).cast(pyarrow.string(), safe=False)
+        suspect = pyarrow.compute.match_substring_regex(column, pattern, ignore_case=True)
+        is_kept, header = numpy.ones(table.num_rows, bool), [name.casefold() for name in self.names]
+        for number, row in _rows_where(table, as_array(suspect, bool, True)):
+            cells = [_tidy(cell).casefold() for cell in row]
+            is_kept[number] = any(cells) and cells != header
+        return table if is_kept.all() else table.filter(is_kept)
+
+    def _refuse_swallowed_rows(self, table: Any, wanted: list[int], numeric: list[int]) -> None:
+        """Two stray quotes make one cell of all between them. A note may have lines too, but those are no rows."""
+        separator, has_lines = self._separator, numpy.zeros(table.num_rows, bool)
+        for column in table.columns:
+            has_lines |= as_array(pyarrow.compute.match_substring_regex(column, "[\r\n]"), bool)
+
+        def is_row(cells: list[str]) -> bool:
+            return len(cells) > max(wanted) and all(is_number_or_gap(cells[place]) for place in numeric)
+
+        for number, row in _rows_where(table, has_lines):
+            lines = [line.split(separator) for line in re.split("[\r\n]+", separator.join(row))]
+            label = row[self._landmark]
+            if sum(map(is_row, lines)) > 1 or (separator in label and re.search("[\r\n]", label)):
+                raise ValueError(f"row {number + 1} has a quote that is not closed on its line")
+
+
+def whole_rows_of(start: bytes) -> bytes:
+    """Of a file's first bytes. A line's end is no row's if a quote is open there."""
+    lines = start.splitlines(keepends=True)[:-1]
+    is_open = numpy.cumsum([line.count(b'"') for line in lines]) % 2
+    ends = numpy.flatnonzero(is_open[ROWS_SEARCHED_FOR_HEADER:] == 0)
+    return b"".join(lines[: ROWS_SEARCHED_FOR_HEADER + ends[-1] + 1] if len(ends) else lines)
+
+
+def _header_in(data: bytes, landmark: str | None) -> tuple[str, list[str], int]:
+    """The separator, the names, and where the rows begin."""
+    for separator in _SEPARATORS if landmark else "":
+        for names, end in _first_rows(data, separator):
+            if _tidy(landmark or "").casefold() in map(str.casefold, names) and sum(map(bool, names)) > 1:
+                return separator, names, end
+    firsts = [(each, *next((row for row in _first_rows(data, each) if any(row[0])), ([], 0))) for each in _SEPARATORS]
+    return max(firsts, key=lambda first: len(first[1]))
+
+
+def _first_rows(data: bytes, separator: str) -> Iterator[tuple[list[str], int]]:
+    end = 0
+
+    def lines() -> Iterator[str]:
+        nonlocal end
+        for line in _LINE.finditer(data):
+            end = line.end()
+            yield line[0].decode(errors="replace")
+
+    rows = filter(None, csv.reader(lines(), delimiter=separator, skipinitialspace=True))
+    with suppress(csv.Error):  # Cells look overlong when the separator is the wrong one.
+        for row in islice(rows, ROWS_SEARCHED_FOR_HEADER):
+            yield list(map(_tidy, row)), end
+
+
+def _rows_where(table: Any, is_chosen: Array) -> Iterator[tuple[int, list[str]]]:
+    if is_chosen.any():
+        columns = [column.to_pylist() for column in table.filter(is_chosen).columns]
+        for number, *row in zip(numpy.flatnonzero(is_chosen).tolist(), *columns):
+            yield number, [(cell or b"").decode(errors="replace") for cell in row]
+
+
+def _filled(cells: Sequence[str]) -> int:
+    """How many there are, without the empty ones at the end."""
+    return next((count for count in range(len(cells), 0, -1) if cells[count - 1].strip()), 0)
+
+
+def _tidy(cell: str) -> str:
+    """Without the differences that nobody can see."""
+    return unicodedata.normalize("NFC", " ".join(re.sub(INVISIBLE, "", cell).split()))

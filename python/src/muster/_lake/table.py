@@ -1,0 +1,130 @@
+"""A table's agreed columns, and the reading of its pieces."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, NamedTuple
+
+import pyarrow
+
+from .cells import Cells
+from .errors import naming
+from .indexes import is_index
+from .listing import File
+from .opening import opened
+from .stored import has_changed
+from .urls import fresh_system, partitions_of
+from .written import UNDECLARED
+
+if TYPE_CHECKING:
+    from .csv_file import CsvFile
+    from .parquet_file import ParquetFile
+
+_MOST_NAMES_SHOWN = 30
+
+
+class Piece(NamedTuple):
+    """One of a file's shares, which are ranges of whole row groups. It may have no rows."""
+
+    file: File
+    number: int = 0
+    shares: int = 1
+
+    @property
+    def bytes(self) -> int:
+        return (self.file.size or 0) // self.shares
+
+    def __str__(self) -> str:
+        return self.file.url
+
+
+class Table(NamedTuple):
+    label: str
+    weight: str | None
+    has_classes: bool
+    features: tuple[str, ...]
+    #: Those of the features that hold text.
+    categories: tuple[str, ...] = ()
+    #: The only other columns that a file may have, besides saved indexes. None allows any.
+    left_out: tuple[str, ...] | None = None
+
+    @property
+    def special(self) -> tuple[str, ...]:
+        return (self.label,) if self.weight is None else (self.label, self.weight)
+
+    @property
+    def numeric(self) -> tuple[str, ...]:
+        categories = set(self.categories)
+        return tuple(name for name in self.features if name not in categories)
+
+    def only(self, features: Sequence[str]) -> Table:
+        categories = tuple(name for name in self.categories if name in features)
+        return self._replace(features=tuple(features), categories=categories, left_out=None)
+
+    def read(self, piece: Piece) -> Cells:
+        file = piece.file
+        with naming(file.url), fresh_system(file.url) as (system, path):
+            try:
+                with opened(file, system, path, self.landmark_in(file)) as contents:
+                    return self.cells_in(contents, piece)
+            finally:
+                if has_changed(file, system, path):
+                    raise ValueError("it has changed during the training")
+
+    def landmark_in(self, file: File) -> str | None:
+        """A column by which a CSV file's header can be found."""
+        folders = partitions_of(file.url)
+        return next((name for name in (*self.special, *self.features) if name not in folders), None)
+
+    def cells_in(self, contents: ParquetFile | CsvFile, piece: Piece) -> Cells:
+        names = [*self.features, *self.special]
+        if contents.is_empty:
+            nothing = pyarrow.Table.from_arrays([pyarrow.nulls(0)] * len(names), names)
+            return Cells(nothing, self.label, self.weight, str(piece))
+        own = self.spellings_in(contents, piece.file)
+        texts = {own[name] for name in (*self.categories, *[self.label] * self.has_classes) if name in own}
+        first = contents.names[:1]  # Only for its length, if folders give all the columns.
+        read, rows_before = contents.read([*own.values()] or first, texts if own else first, piece[1:])
+        folders, fields, columns = partitions_of(piece.file.url), [], []
+        for name in names:
+            if name in own:
+                fields.append(read.field(own[name]).with_name(name))
+                columns.append(read[own[name]])
+            else:
+                fields.append(pyarrow.field(name, pyarrow.string(), metadata=UNDECLARED))
+                columns.append(pyarrow.repeat(folders[name], read.num_rows))
+        arrow = pyarrow.Table.from_arrays(columns, schema=pyarrow.schema(fields))
+        return Cells(arrow, self.label, self.weight, str(piece), rows_before)
+
+    def spellings_in(self, contents: ParquetFile | CsvFile, file: File) -> dict[str, str]:
+        """Of the agreed columns that the file holds itself. Its folders give the rest."""
+        counts, folders, own = Counter(contents.names), partitions_of(file.url), {}
+        for name in (*self.special, *self.features):
+            if counts[spelt := contents.spelling_of(name)] == 1:
+                own[name] = spelt
+            elif counts[spelt] or name not in folders:
+                remedy = ""
+                if self.left_out is not None and name in self.features:
+                    remedy = f": leave it out with exclude={[*self.left_out, name]}"
+                raise ValueError(
+                    f"it must have one column {name!r}, but its columns are {listed(contents.names)}{remedy}"
+                )
+        if self.left_out is not None:
+            known = {*own.values(), *map(contents.spelling_of, self.left_out)}
+            if surplus := [name for name in candidates_in(contents) if name not in known]:
+                raise ValueError(
+                    f"it has the columns {surplus}, which the first file lacks:"
+                    f" leave them out with exclude={[*self.left_out, *surplus]}"
+                )
+        return own
+
+
+def candidates_in(contents: ParquetFile | CsvFile) -> list[str]:
+    """The columns that are not certain to be a saved index."""
+    return [name for name in contents.names if name not in contents.index and not is_index(name)]
+
+
+def listed(names: Sequence[str]) -> str:
+    more = len(names) - _MOST_NAMES_SHOWN
+    return f"{[name[:80] for name in names[:_MOST_NAMES_SHOWN]]}" + f" and {more} more" * (more > 0)
