@@ -359,7 +359,7 @@ def test_a_call_for_which_no_worker_has_time_fails(name):
 
 
 def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):
-    monkeypatch.setattr("muster._fleet.launched._FIRST_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr("muster._fleet.pace._FIRST_PAUSE_SECONDS", 0.001)
     outcomes = iter([False, False, True])
 
     def launch(event):

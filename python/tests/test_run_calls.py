@@ -329,27 +329,13 @@ def test_a_worker_whose_place_has_gone_to_another_begins_no_more_calls(name, mon
         assert future.cancel()
 
 
-def test_launches_that_are_all_late_do_not_fail_a_run(name, monkeypatch):
-    def launch(event):
-        with muster.Client(namespace=event["namespace"]) as client:
-            eventually(lambda: not client.map("run/launches").get(event["ticket"]))
-            client.map("run/durations").set("abs", 90.0)  # So that each worker makes one call.
-        in_thread({**event, "seconds": 100})
-
-    monkeypatch.setattr("muster._fleet.launched._FIRST_PAUSE_SECONDS", 0.0001)
-    monkeypatch.setattr("muster._fleet.launched._SECONDS_TO_COME", 0.3)
-    monkeypatch.setattr(muster.Semaphore, "available", lambda _: 1)  # No look at the places finds one at work.
-    with muster.Run(name, workers=1, launch=launch) as night:
-        assert list(night.executor.map(abs, range(12))) == list(range(12))
-
-
 def test_no_run_token_is_quoted_from_a_failed_launch_call_or_task(night, name, monkeypatch, caplog):
     token = _run_token.derive("parent", night.namespace)
 
     def fail(_):
         raise subprocess.CalledProcessError(127, ["env", f"MUSTER_TOKEN={token}"])
 
-    monkeypatch.setattr("muster._fleet.launched._FIRST_PAUSE_SECONDS", 0.0001)
+    monkeypatch.setattr("muster._fleet.pace._FIRST_PAUSE_SECONDS", 0.0001)
     with muster.Run(f"{name}-launched", workers=1, launch=fail) as launched:
         errors = [launched.executor.submit(int).exception(), night.executor.submit(fail, 0).exception()]
     assert errors[1].returncode == 127

@@ -2,3 +2,7 @@
 
 #: What a worker is told. As a variable of its environment, a key is in capitals after `MUSTER_`.
 Event = dict[str, str]
+
+
+def variables_of(event: Event) -> dict[str, str]:
+    return {f"MUSTER_{key.upper()}": value for key, value in event.items()}

@@ -12,8 +12,8 @@ from concurrent.futures import BrokenExecutor
 from contextlib import suppress
 from typing import Callable
 
-from .._run.cores import own_cores
-from . import Event
+from . import Event, variables_of
+from .cores import own_cores
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 #: The exit status of a worker that could not work in its run, as opposed to one that a call has ended.
@@ -91,5 +91,4 @@ class LocalFleet:
             process.end_with_its_programs()
 
     def _start(self, false_starts: int = 0) -> _LocalWorker:
-        variables = {f"MUSTER_{key.upper()}": value for key, value in self._event().items()}
-        return _LocalWorker({**self._environment, **variables}, false_starts)
+        return _LocalWorker({**self._environment, **variables_of(self._event())}, false_starts)

@@ -105,6 +105,10 @@ class Board:
         """A launched worker holds one, so late and repeated launches do not add to the fleet."""
         return self._patient.semaphore(f"run/places/{workers}")
 
+    def patiently(self, repeatable: Callable[..., T], *arguments: Any) -> T:
+        """For fleets, which import nothing of runs."""
+        return patiently(repeatable, *arguments)
+
     def _of_generation(self, name: str, driver: int) -> Map[Blocking]:
         generation = driver // _DRIVERS_IN_GENERATION
         return self._patient.map(f"{name}/{generation}" if generation else name)

@@ -17,6 +17,7 @@ from typing import Any, Callable
 from .._client import Client
 from .._errors import DidNotHappenError, MusterError, Status
 from .._fleet import Event
+from .._fleet.cores import own_cores
 from .._fleet.launched import LaunchedFleet
 from .._fleet.local import LocalFleet
 from .._handle import Blocking
@@ -24,7 +25,6 @@ from .._namespaces import Namespace
 from .._objects import Counter
 from .board import Board, last_of_generation, patiently
 from .cancelling import GONE
-from .cores import own_cores
 from .data import Inputs, Store, clear_before
 from .executor import Executor
 from .pickling import Shared, SharedPickler
