@@ -21,13 +21,13 @@ class Platform:
         self.accepted = self.arrivals = self.longest_queue = 0
         at_once = SimpleNamespace(run=lambda job, *arguments: job(*arguments), join=lambda: None)
         monkeypatch.setattr(launched, "time", SimpleNamespace(monotonic=lambda: self.now))
-        monkeypatch.setattr(launched, "Threads", lambda *_: at_once)
         monkeypatch.setattr(launched, "Senders", lambda *_: at_once)
         monkeypatch.setattr(launched, "atexit", SimpleNamespace(register=id, unregister=id))
 
     def open(self, launch=None):
         tickets = self.tickets
         board = SimpleNamespace(
+            patiently=lambda call, *arguments: call(*arguments),
             places=lambda _: SimpleNamespace(init=id, available=lambda: self.workers - len(self.ends)),
             arrivals=SimpleNamespace(get=lambda: self.arrivals),
             launches=SimpleNamespace(

@@ -11,7 +11,8 @@ from fsspec.implementations.memory import MemoryFileSystem
 
 import muster
 import muster.worker
-from muster._run import cores, storage
+from muster._fleet import cores
+from muster._run import storage
 
 
 class Buckets(MemoryFileSystem):
