@@ -6,7 +6,8 @@ It uses the cluster that MUSTER_CLUSTER names, and its time includes opening the
     python3 python/bench/forest.py deep-regression classes wide --workers 3
 
 Each line is JSON. Its bytes are those that crossed the loopback device, which include the nodes' own traffic, and those
-of the files that the run wrote. The first fit of a new checkout compiles the loops, so one small fit comes first.
+of the files that the run wrote. `to_sklearn` is the further time that the model's first use takes.
+The first fit of a new checkout compiles the loops, so one small fit comes first.
 """
 
 from __future__ import annotations
@@ -157,8 +158,11 @@ def fit_muster(shape: Shape, data: tuple[Any, Any], options: argparse.Namespace)
     log.removeHandler(phases)
     for worker in launched:
         worker.join()
-    return model.to_sklearn(), {
+    start = time.monotonic()
+    plain = model.to_sklearn()
+    return plain, {
         "seconds": round(seconds, 2),
+        "to_sklearn": round(time.monotonic() - start, 2),
         "billed": round(sum(lives) or seconds * options.workers, 1),
         "phases": phases.seconds,
         "network_mb": (loopback_bytes() - sent) // 10**6,

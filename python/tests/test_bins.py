@@ -9,12 +9,9 @@ import pytest
 from sklearn import ensemble, metrics
 
 import muster.sklearn
-from muster._forest import edges, files, survey
-from muster._forest.columns import Columns
-from muster._forest.crew import Crew
+from muster._forest import edges, survey
 from muster._forest.edges import Edges
-from muster._forest.files import Files
-from muster._forest.rows import Lots, Rows, part_of
+from muster._forest.rows import Rows, part_of, tickets_at
 from muster._forest.summary import Summary
 from muster._forest.survey import Survey
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
@@ -81,7 +78,7 @@ def test_so_do_the_levels_of_a_table_that_no_worker_holds(table):
 def survey_of(X, y, weights=None, cuts=()):
     rows = Rows(numpy.asarray(X, numpy.float32).reshape(len(y), -1), y, weights)
     parts = numpy.split(numpy.arange(len(y)), cuts)[::-1]
-    table, tickets = Summary.together([Summary.of(part_of(rows, part)) for part in parts]), Lots.of(rows, 0).tickets
+    table, tickets = Summary.together([Summary.of(part_of(rows, part)) for part in parts]), tickets_at(0, len(y))
     return Survey.together(Survey.of(part_of(rows, part), tickets[part], table) for part in parts)
 
 
@@ -101,29 +98,13 @@ def test_the_survey_is_bounded_and_the_same_however_the_table_is_cut(table):
     assert whole.lowest.tolist() == numpy.sort(X[weights > 0].T)[:, : survey.EXTREMES].tolist()
 
 
-@pytest.mark.usefixtures("each_engine")
-def test_the_files_order_does_not_change_the_edges(tmp_path):
-    X, y = hard_tables.lognormal(numpy.random.default_rng(0), 240_000)
-    table = pandas.DataFrame(X, columns=list("abcd")).assign(y=y).sort_values("a")
-    for k in range(6):
-        table[40_000 * k :][:40_000].to_parquet(tmp_path / f"{k}.parquet")
-    model = RandomForestRegressor(1, max_depth=6, bootstrap=False, growth="levels", random_state=0)
-    first, second = (
-        model.fit(sorted(tmp_path.iterdir())[::order], "y").predict(table.iloc[:, :4]) for order in (1, -1)
-    )
-    assert first.tolist() == second.tolist()
-
-
 @pytest.mark.parametrize("is_sorted", [True, False])
-def test_a_tail_gets_its_bins_however_the_rows_lie_in_files(tmp_path, is_sorted):
+def test_a_tail_gets_its_bins_however_the_rows_lie_in_files(is_sorted):
     """The target tells nothing of it, and most of it lies beyond the extremes that one file sends."""
     random = numpy.random.default_rng(0)
     size = random.lognormal(0, 1.3, 400_000).astype("f4")
-    table = pandas.DataFrame({"size": numpy.sort(size) if is_sorted else size, "y": random.integers(2, size=len(size))})
-    for k in range(40):
-        table[10_000 * k :][:10_000].to_parquet(tmp_path / f"{k}.parquet")
-    found = Files(Crew(None), list(map(str, tmp_path.iterdir())), Columns("y", None, has_classes=True))
-    whole = Survey.together(files.survey_of(found.summary, file) for file in found.shards)
+    y = random.integers(2, size=len(size))
+    whole = survey_of(numpy.sort(size) if is_sorted else size, y, cuts=range(10_000, len(y), 10_000))
     (own,) = Edges.of(whole, 2, 255).usual
     ranks = numpy.unique(len(size) - numpy.sort(size).searchsorted(own))
     assert (ranks[1:] / ranks[:-1])[ranks[:-1] > 50].max() < 2
@@ -137,6 +118,14 @@ def test_the_survey_of_a_wide_table_of_few_rows_is_about_as_large_as_the_table()
 def test_codes_that_matter_in_few_of_the_rows_get_a_bin_each():
     X, y = hard_tables.codes_of_few_rows(numpy.random.default_rng(0), 150_000)
     assert {feature: len(own) for feature, own in Edges.of(survey_of(X, y), 0, 255).finer.items()} == {0: 999}
+
+
+def test_common_codes_among_many_rare_ones_get_a_bin_each():
+    random = numpy.random.default_rng(0)
+    hashes = random.integers(2**32, size=20_000).astype("f4")
+    x = numpy.where(random.random(len(hashes)) < 0.7, random.choice(hashes[:600], len(hashes)), hashes)
+    (own,) = Edges.of(survey_of(x, random.integers(2, size=len(x))), 2, 255, may_be_wide=True).wide.values()
+    assert len(numpy.unique(own.searchsorted(x))) == len(numpy.unique(x))
 
 
 def test_whole_numbers_that_the_sample_missed_get_a_bin_each():

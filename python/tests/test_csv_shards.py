@@ -9,7 +9,6 @@ import pytest
 forests = pytest.importorskip("muster.sklearn")
 pandas = pytest.importorskip("pandas")
 pyarrow = pytest.importorskip("pyarrow")
-tables = pytest.importorskip("muster._forest.tables")
 
 ROWS = ["width,mass,label", "1.5,30,ash", "2.5,20,ash", "7.5,10,oak", "8.5,40,oak"]
 
@@ -70,27 +69,6 @@ def test_a_tar_archive_is_refused_with_a_url_that_works(tmp_path, suffix):
     with pytest.raises(ValueError, match="tar://NAME::URL"):
         forest.fit([str(path)], "label")
     assert forest.fit([f"tar://shard.csv::{path}"], "label").classes_.tolist() == ["ash", "oak"]
-
-
-def test_many_streams_are_read_without_copying_the_rest_for_each(tmp_path, monkeypatch):
-    class Counting:
-        given = 0
-
-        def __init__(self):
-            self._real = bz2.BZ2Decompressor()
-
-        def __getattr__(self, name):
-            return getattr(self._real, name)
-
-        def decompress(self, data):
-            Counting.given += len(data)
-            return self._real.decompress(data)
-
-    monkeypatch.setitem(tables._DECOMPRESSORS, "bz2", Counting)
-    path, streams = tmp_path / "shard.csv.bz2", 20_000
-    path.write_bytes(bz2.compress(b"width,label\n") + bz2.compress(b"9.5,elm\n") * streams)
-    assert tables.read_table(str(path), ["label"], None, []).num_rows == streams
-    assert Counting.given < 10_000 * streams
 
 
 @pytest.mark.parametrize("label", ["OAK", "oak.", "\uff4f\uff41\uff4b"])

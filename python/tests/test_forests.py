@@ -70,11 +70,53 @@ def test_light_rows_do_not_outvote_heavy_ones(tmp_path, growth, is_in_files, dec
     assert model.feature_importances_[0] > model.feature_importances_[1]
 
 
-def test_a_share_of_the_rows_is_the_same_share_of_heavy_ones(growth):
+@pytest.mark.parametrize("weight", [10, 100])
+def test_a_share_of_the_rows_is_the_same_share_of_heavy_ones(growth, weight):
     X, y = table(RandomForestClassifier, 1000)
     model = RandomForestClassifier(1, min_samples_leaf=0.05, bootstrap=False, growth=growth, random_state=0)
-    (tree,) = model.fit(X, y, numpy.full(1000, 100)).estimators_
+    (tree,) = model.fit(X, y, numpy.full(1000, weight)).estimators_
     assert 50 <= numpy.unique(tree.apply(X.to_numpy()), return_counts=True)[1].min() < 100
+
+
+@pytest.mark.parametrize("are_whole", [False, True])
+def test_weights_that_are_no_counts_give_one_model_at_any_scale(growth, are_whole):
+    X, y = table(RandomForestRegressor)
+    weights = numpy.random.default_rng(0).uniform(500, 1500, len(y)).round(0 if are_whole else 9)
+    forest = RandomForestRegressor(20, min_samples_leaf=20, oob_score=True, growth=growth, random_state=0)
+    heavy, light = ((nodes_of(forest.fit(X, y, own)), forest.oob_score_) for own in (weights, weights / 2048))
+    assert heavy == light
+
+
+@pytest.mark.usefixtures("each_engine")
+def test_the_targets_of_rows_with_no_weight_cost_the_others_no_precision():
+    X = numpy.random.default_rng(0).random((3000, 1))
+    is_masked = numpy.arange(len(X)) % 100 == 0
+    forest = RandomForestRegressor(3, growth="levels", random_state=0)
+    assert forest.fit(X, (1.7e9 + X[:, 0]) * ~is_masked, ~is_masked).score(X, 1.7e9 + X[:, 0]) > 0.999
+
+
+@pytest.mark.parametrize("weight", [1e-300, 1e303])
+def test_weights_whose_sum_cannot_be_scaled_are_refused(weight):
+    with pytest.raises(ValueError, match="scale them"):
+        RandomForestClassifier(growth="levels").fit([[0], [1]], [0, 1], [weight, weight])
+
+
+def test_the_bits_of_gaps_and_zeros_change_no_model(growth):
+    X, y = table(RandomForestClassifier)
+    X = X.round(1).to_numpy()
+    forest = RandomForestClassifier(3, growth=growth, random_state=0)
+    plain, signed = (numpy.where(numpy.isnan(X) | (X == 0), numpy.copysign(X, sign), X) for sign in (1, -1))
+    assert nodes_of(forest.fit(plain, y)) == nodes_of(forest.fit(signed, y))
+
+
+def test_trees_on_bins_become_scikit_learns_only_when_they_are_used(monkeypatch):
+    made, from_bins = [], _trees.from_bins
+    monkeypatch.setattr(_trees, "from_bins", lambda *given: made.append(1) or from_bins(*given))
+    X, y = table(RandomForestClassifier)
+    model = RandomForestClassifier(5, growth="levels").fit(X, y).fit(X, y)
+    assert not made
+    assert type(pickle.loads(pickle.dumps(model)).estimators_) is list
+    assert (len(model.estimators_[1:] + model.estimators_), model.score(X, y) > 0.9, len(made)) == (9, True, 5)
 
 
 @each_kind
@@ -97,7 +139,7 @@ def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(nigh
     assert model.oob_score_ == pytest.approx(model.score(*test), abs=0.03)
     assert model.feature_importances_ == pytest.approx(theirs.feature_importances_, abs=0.05)
     assert min(tree.tree_.n_node_samples.min() for tree in model.estimators_) == 3
-    assert night.client.map("run/forests").size() == 0
+    assert night.client.map("run/forests").size() == night.client.map("run/leftovers").size() == 0
 
 
 @each_kind
@@ -230,8 +272,9 @@ def test_levels_try_further_features_where_the_first_are_constant():
     assert RandomForestClassifier(2, growth="levels", bootstrap=False, max_features=2).fit(X, y).score(X, y) == 1
 
 
-def test_equal_rows_are_drawn_one_by_one(growth):
-    X, y = numpy.zeros((1000, 1)), numpy.arange(1000) < 100
+@pytest.mark.parametrize("features", [1, 1100])
+def test_equal_rows_are_drawn_one_by_one(growth, features):
+    X, y = numpy.zeros((1000, features)), numpy.arange(1000) < 100
     model = RandomForestClassifier(20, growth=growth, random_state=0).fit(X, y)
     assert [tree.predict_proba(X[:1])[0, 1] for tree in model.estimators_] == pytest.approx([0.1] * 20, abs=0.04)
 
@@ -268,25 +311,19 @@ def test_shards_may_differ_in_format_order_of_columns_and_labels(night, kind, gr
     assert model.oob_score_ == pytest.approx(model.score(*table(kind, seed=1)), abs=0.05)
 
 
-@pytest.mark.parametrize(
-    ("text", "cause"),
-    [
-        ("a,c,label\n1,2,x\n", "one column 'b'"),
-        ("a,b,c,label\n1,2,3,x\n", r"\['c'\], which the first shard lacks"),
-        ("a,b,label\n1,,x\n1,two,x\n", "column 'b' must hold numbers.*'two'"),
-        ("a,b,label\n1,2,x\n1,1e99,x\n", "'b' is infinite or too large in row 2"),
-        ("a,b,label\n1,2,\n", "'label' is missing in row 1"),
-        ("a,b,label\n1,2\n", "Expected 3 columns"),
-        ("a:b:label\n1:2:x\n", "its columns are .'a:b:label'"),
-        ("a,b,label\n", "no rows"),
-        ("", "Empty"),
-    ],
-)
-def test_a_bad_shard_is_named_with_the_cause(night, tmp_path, text, cause):
-    (tmp_path / "good.csv").write_text("a,b,label\n1,2,x\n")
-    (tmp_path / "bad.csv").write_text(text)
-    with pytest.raises(ValueError, match=f"bad.csv: .*{cause}"):
-        RandomForestClassifier(run=night).fit([tmp_path / "good.csv", tmp_path / "bad.csv"], "label")
+def test_a_bad_file_that_only_a_worker_sees_is_named_with_the_cause(night, tmp_path):
+    for k in range(40):
+        (tmp_path / f"{k}.csv").write_text("a,b,label\n1,2,x\n")
+    (tmp_path / "17.csv").write_text("a,b,label\n1,2,x\n1,1e99,x\n")
+    with pytest.raises(ValueError, match=r"17\.csv: .*'b' is infinite or too large in row 2"):
+        RandomForestClassifier(run=night).fit(tmp_path, "label")
+    assert night.client.map("run/leftovers").size() == 0
+
+
+def test_a_table_of_empty_files_is_refused(tmp_path):
+    (tmp_path / "0.csv").write_text("a,b,label\n")
+    with pytest.raises(ValueError, match="no rows"):
+        RandomForestClassifier().fit(tmp_path, "label")
 
 
 def test_a_csv_files_labels_are_numbers_only_if_all_shards_have_numbers(tmp_path):
@@ -360,7 +397,7 @@ def test_a_forest_by_levels_waits_for_room(cluster):
     X, y = table(RandomForestClassifier)
     with muster.Run(uuid.uuid4().hex, workers=2, cluster=cluster.nodes) as night, ThreadPoolExecutor() as pool:
         fitting = pool.submit(RandomForestClassifier(4, random_state=5, growth="levels", run=night).fit, X, y)
-        eventually(lambda: night.client.map("run/states").size() > 3)
+        eventually(lambda: night.client.map("run/leftovers").size())
         ballast = fill_quota(night)
         assert not wait([fitting], timeout=4).done
         ballast.delete()

@@ -10,6 +10,7 @@ import muster
 import muster.worker
 from muster._forest import grove, levels
 from muster._forest.crew import Crew
+from muster._run.board import usage_of
 from muster.sklearn import RandomForestClassifier
 
 
@@ -51,3 +52,4 @@ def test_a_fit_frees_the_rows_that_it_sent(night):
     fitted(night, 50_000)
     assert list(Crew(night).map(numpy.take, numpy.ones(100_000), range(3))) == [1] * 3
     eventually(lambda: night.client.map("run/data").size() == 0)
+    assert usage_of(night.client) < 200_000

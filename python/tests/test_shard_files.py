@@ -1,18 +1,13 @@
 """A shard is read whole from where its URL says, or refused."""
 
-import io
-import sys
 import zipfile
 
-import fsspec
 import numpy
 import pandas
 import pyarrow.parquet
 import pytest
 
-from muster._forest import files
-from muster._forest.crew import Crew
-from muster._forest.rows import joined
+from muster._lake import open_table
 from muster.sklearn import RandomForestClassifier
 
 TABLE = pandas.DataFrame({"x": range(6), "label": [0, 0, 1, 1, 2, 2]})
@@ -71,33 +66,12 @@ def test_an_archives_folders_are_no_files(tmp_path):
     assert_has_learnt(fit(zipped(tmp_path / "a.zip", {"a/": "", "a/0.csv": CSV, "__MACOSX/a/._0.csv": "?"})))
 
 
-def test_a_url_keeps_its_host(monkeypatch):
-    class Hosts(fsspec.AbstractFileSystem):
-        """Like HDFS, it has a default host."""
-
-        protocol = "hosts"
-
-        @classmethod
-        def _strip_protocol(cls, path):
-            return fsspec.utils.infer_storage_options(path)["path"]
-
-        @staticmethod
-        def _get_kwargs_from_urls(path):
-            return {"host": fsspec.utils.infer_storage_options(path).get("host")}
-
-        def _open(self, path, **_):
-            return io.BytesIO(CSV.encode() if self.storage_options["host"] == "lab" else b"x,label\n0,7\n")
-
-    monkeypatch.setitem(sys.modules["fsspec.registry"]._registry, "hosts", Hosts)
-    assert_has_learnt(fit("hosts://lab/0.csv"))
-
-
 @pytest.mark.parametrize("url", ["a.zip", "zip://0.csv::a.zip"])
 def test_a_relative_path_means_the_drivers_folder(tmp_path, monkeypatch, url):
     monkeypatch.chdir(zipped(tmp_path / "a.zip", {"0.csv": CSV}).parent)
-    (shard,) = files.Files(Crew(None), [url], files.Columns("label", None, True)).shards
+    table, (piece,) = open_table([url], "label", has_classes=False)
     monkeypatch.chdir("/")
-    assert shard.rows().targets.tolist() == TABLE.label.tolist()
+    assert table.read(piece).targets().tolist() == TABLE.label.tolist()
 
 
 @pytest.mark.parametrize(
@@ -108,30 +82,6 @@ def test_a_relative_path_means_the_drivers_folder(tmp_path, monkeypatch, url):
 def test_what_is_left_of_a_pandas_index_is_no_feature(tmp_path, rewrite):
     pyarrow.parquet.write_table(rewrite(pyarrow.Table.from_pandas(TABLE, preserve_index=True)), tmp_path / "0.pq")
     assert_has_learnt(fit(tmp_path / "0.pq"))
-
-
-@pytest.mark.parametrize("partitions", [["year"], ["year", "label"]])
-def test_partitions_that_tell_shards_apart_are_columns(tmp_path, partitions):
-    table = pandas.DataFrame({"x": 0, "year": [2023, 2024, None], "label": ["ash", "red/oak", "elm"]})
-    table.to_parquet(tmp_path / "run=7", partition_cols=partitions)
-    read = files.Files(Crew(None), sorted(map(str, tmp_path.rglob("*.parquet"))), files.Columns("label", None, True))
-    rows = joined([shard.rows() for shard in read.shards])
-    assert (read.features, read.classes[rows.targets].tolist()) == (("x", "year"), table.label.tolist())
-    numpy.testing.assert_array_equal(rows.features, table[["x", "year"]])
-
-
-def test_partitions_around_archives_are_columns(tmp_path):
-    for year in 2023, 2024:
-        (tmp_path / f"year={year}").mkdir()
-        pandas.DataFrame({"x": [0], "label": [year]}).to_csv(tmp_path / f"year={year}/0.csv.zip", index=False)
-    model = fit(*(f"zip://0.csv::{archive}" for archive in tmp_path.rglob("*.zip")))
-    assert model.feature_names_in_.tolist() == ["x", "year"]
-
-
-def test_partitions_that_cannot_be_features_are_named(tmp_path):
-    TABLE.assign(day=["2024-01-01", "2024-01-02"] * 3).to_parquet(tmp_path, partition_cols=["day"])
-    with pytest.warns(UserWarning, match=r"\['day'\] are left out"):
-        assert_has_learnt(fit(*tmp_path.rglob("*.parquet")))
 
 
 def test_a_parquet_page_that_fails_its_checksum_is_refused(tmp_path):

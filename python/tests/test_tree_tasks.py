@@ -16,7 +16,7 @@ from conftest import eventually, output_of, python
 
 import muster
 import muster.worker
-from muster._forest import parts, shelf, survey, table, tree_tasks
+from muster._forest import files, shelf, staff, summary, survey, table
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
 pytestmark = pytest.mark.slow
@@ -113,28 +113,29 @@ def test_a_table_with_no_room_for_its_copy_by_columns_gives_the_same_trees(monke
 @pytest.mark.parametrize("where", ["no run", "local", "launched", "storage"])
 def test_no_cut_of_the_rows_into_files_and_no_run_changes_a_bit(run, tmp_path, scratch, monkeypatch, where):
     """The table is larger than its sample, and has copies of its rows in other files."""
-    monkeypatch.setattr(parts, "_FEWEST_BUNDLE_CELLS", 1)
-    monkeypatch.setattr(parts, "_MOST_BUNDLE_CELLS", 100_000)
+    monkeypatch.setattr(files, "_FEWEST_BUNDLE_BYTES", 1)
+    monkeypatch.setattr(staff, "_MERGED_AT_ONCE", 2)
     X, y = with_codes(survey.SAMPLE_ROWS)
     random = numpy.random.default_rng(1)
-    rows = pandas.DataFrame(X, columns=list("abcde")).assign(y=y).iloc[random.integers(len(y), size=130_000)]
+    rows = pandas.DataFrame(X, columns=list("abcde")).assign(y=y).iloc[random.integers(len(y), size=220_000)]
     rows["weight"] = random.lognormal(0, 1, len(rows))
     forest = RandomForestRegressor(3, max_depth=13, oob_score=True, growth="levels", random_state=0)
+    assert rows.iloc[:, :5].size > summary._MOST_TINY_CELLS
     forest.fit(rows.iloc[:, :5], rows.y, rows.weight)
-    expected, ends = (paths_of(forest), forest.oob_prediction_.tobytes()), [0, 1, 50, 60_000, 60_100, 90_000, None]
+    expected, ends = (paths_of(forest), forest.oob_prediction_.tobytes()), [0, 1, 50, 50, 60_000, 60_100, 90_000, None]
     for k, (first, end) in enumerate(zip(ends, ends[1:])):
-        rows[first:end].to_parquet(tmp_path / f"{k}.parquet", index=False)
+        rows[first:end].to_parquet(tmp_path / f"{k}.parquet", index=False, row_group_size=20_000)
     opening = {
         "no run": nullcontext,
         "local": lambda: muster.Run(uuid.uuid4().hex, 2),
-        "launched": lambda: on_threads(3),
+        "launched": lambda: on_threads(3, worker_memory=64 << 20),
         "storage": lambda: on_threads(2, storage=tmp_path / "storage"),
     }
     with opening[where]() as night:
         forest.set_params(run=night)
         forest.fit(sorted(tmp_path.glob("*.parquet")), "y", "weight")
     assert (paths_of(forest), forest.oob_prediction_.tobytes()) == expected
-    assert not list(scratch.iterdir())
+    assert not [*scratch.iterdir(), *tmp_path.glob("storage/*/*")]
 
 
 def test_weights_that_add_up_to_a_power_of_two_give_one_model_however_they_are_cut(tmp_path):
@@ -158,44 +159,43 @@ def small_forest(run, trees=6):
 def test_a_worker_loads_the_table_once_and_hands_its_work_back_if_short_of_time(run, monkeypatch, seconds_left, loads):
     loaded = []
     monkeypatch.setattr(muster.worker, "seconds_left", lambda: seconds_left)
-    monkeypatch.setattr(tree_tasks, "Table", lambda *given: loaded.append(1) or table.Table(*given))
+    expected, load = small_forest(None), table.Table
+    monkeypatch.setattr(table, "Table", lambda *given: loaded.append(1) or load(*given))
     with on_threads() as night:
-        assert small_forest(night) == small_forest(None)
+        assert small_forest(night) == expected
     assert len(loaded) == loads
 
 
 def test_large_trees_pass_through_the_cluster_in_chunks_and_are_freed(run, monkeypatch):
     monkeypatch.setattr(shelf, "_CHUNK_BYTES", 20_000)
-    chunked, get = [], shelf.Shelf.get
-
-    def note(own, client, number, receipt):
-        chunked.append((own._chunks(client, number), receipt))
-        return get(own, client, number, receipt)
-
-    monkeypatch.setattr(shelf.Shelf, "get", note)
+    names, read = [], shelf.ClusterShelf.read
+    monkeypatch.setattr(shelf.ClusterShelf, "read", lambda own, name: names.append((own, name)) or read(own, name))
     with on_threads(2) as night:
         assert small_forest(night) == small_forest(None)
-        assert min(count for _, count in chunked) > 1
-        eventually(lambda: not any(chunks.size() for chunks, _ in chunked))
+        assert len({name for _, name in names if not name.endswith("-1")}) > 6
+        assert not any(
+            chunks.size() for own, _ in names if own._maps[0]._runner is night.client._runner for chunks in own._maps
+        )
 
 
-def test_a_tree_that_fails_fails_the_fit_and_leaves_nothing(run, monkeypatch):
-    monkeypatch.setattr(tree_tasks, "Table", lambda *_: 1 / 0)
-    with on_threads() as night:
+def test_a_tree_that_fails_fails_the_fit_and_leaves_nothing(run, tmp_path, monkeypatch):
+    monkeypatch.setattr(table, "Table", lambda *_: 1 / 0)
+    with on_threads(storage=tmp_path / "storage") as night:
         with pytest.raises(ZeroDivisionError):
             small_forest(night)
-        assert night.client.map("run/forests").size() == 0
-        eventually(lambda: night.client.map("run/data").size() == 0)
+        assert night.client.map("run/leftovers").size() == 0
+        assert not list(tmp_path.glob("storage/*/*"))
 
 
 def test_an_interrupted_fit_frees_its_workers(run, monkeypatch):
     grown, grow = [], table.Table.grow
 
-    def interrupt(*_):
+    def interrupt(_training, trees):
+        next(iter(trees))
         raise KeyboardInterrupt
 
     monkeypatch.setattr(table.Table, "grow", lambda own, seed: grown.append(seed) or grow(own, seed))
-    monkeypatch.setattr(shelf.Shelf, "get", interrupt)
+    monkeypatch.setattr(_training.Training, "_with_progress", interrupt)
     with on_threads() as night, pytest.raises(KeyboardInterrupt):
         small_forest(night, 2000)
     assert 0 < len(grown) < 2000
@@ -230,29 +230,28 @@ def test_workers_need_neither_scikit_learn_nor_scipy(run, tmp_path, monkeypatch)
 
 DRIVER = """
 import os, sys, muster, muster.sklearn, numpy, pandas
-from muster._forest import shelf, tree_tasks
+from muster._forest import job
 
 cluster, fate, path = sys.argv[1:]
-get, keep_calling, waited_for = shelf.Shelf.get, tree_tasks.Job._keep_calling, []
+parcels, found = job.Job.parcels, []
 
-def watch(own, client, number, receipt):
-    if fate == "dies" and number == 0:
-        run._fleet.processes[0].kill()
-    if fate == "dies" and number == 20:
-        os.kill(os.getpid(), 9)
-    return get(own, client, number, receipt)
+def watch(own, stage):
+    kind = stage.name.partition("-")[0]
+    found.append((kind, sum(key.startswith(stage.name + ":") for key in own._map.keys())))
+    for number, parcel in enumerate(parcels(own, stage)):
+        if (fate, kind, number) == ("dies", "trees", 0):
+            run._fleet.processes[0].kill()
+        if (fate, kind, number) == ("dies", "trees", 20):
+            os.kill(os.getpid(), 9)
+        yield parcel
 
-def note(job, plan, calls, number):
-    waited_for.append(number)
-    keep_calling(job, plan, calls, number)
-
-shelf.Shelf.get, tree_tasks.Job._keep_calling = watch, note
+job.Job.parcels = watch
 forest = muster.sklearn.RandomForestRegressor(120, random_state=0, growth="levels")
 rows = pandas.read_parquet(path).drop(columns="y")
 with muster.Run("night", workers=2 if fate == "dies" else 3, cluster=cluster) as run:
     grown = forest.set_params(run=run).fit([path], "y").predict(rows)
 alone = forest.set_params(run=None).fit([path], "y").predict(rows)
-print(min(waited_for, default=120) > 20, numpy.array_equal(grown, alone))
+print(dict(found)["trees"] > 20 and dict(found)["bin"] > 0, numpy.array_equal(grown, alone))
 """
 
 

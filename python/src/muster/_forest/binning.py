@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy
@@ -10,7 +11,7 @@ import numpy
 from .edges import MOST_BINS, Edges
 from .loops.layout import GAP, Rule
 from .recipe import Recipe
-from .rows import MOST_COPIES, MOST_DRAWS, Array, Lots, Rows, power_of_two_above
+from .rows import MOST_DRAWS, Array, Lots, Rows, power_of_two_above
 from .summary import Summary
 
 _CELLS_AT_ONCE, _FEWEST_ROWS_AT_ONCE = 1 << 16, 128
@@ -18,6 +19,8 @@ _CELLS_AT_ONCE, _FEWEST_ROWS_AT_ONCE = 1 << 16, 128
 _FINEST_DEVIATION = 2.0**-26
 #: Above this, floats cannot hold both a target's square and that of the finest deviation.
 LARGEST_TARGET = 1e140
+#: Beyond this and its inverse, the scale from weights to whole amounts is no float.
+LARGEST_TOTAL_WEIGHT = 1e280
 
 
 class Binned(NamedTuple):
@@ -29,6 +32,14 @@ class Binned(NamedTuple):
     #: By row, what each draw adds to its class or to a regression's channels. Rows of classes add 1 if they have none.
     amounts: Array
 
+    def part(self, which: slice) -> Binned:
+        return Binned(self.bins[which], self.lots.part(which), self.classes[which], self.amounts[which])
+
+    @staticmethod
+    def together(parts: Sequence[Binned]) -> Binned:
+        bins, lots, classes, amounts = zip(*parts)
+        return Binned(numpy.concatenate(bins), Lots.together(lots), *map(numpy.concatenate, (classes, amounts)))
+
 
 class Binning:
     """Each feature has a column of bins, which is wide if its edges are.
@@ -38,7 +49,7 @@ class Binning:
     """
 
     def __init__(self, recipe: Recipe, summary: Summary, edges: Edges, has_weights: bool) -> None:
-        self.least_weight = recipe.least_weight
+        self.recipe = recipe
         self.has_gaps = summary.has_gaps
         columns = [(feature, edges.wide.get(feature, own)) for feature, own in enumerate(edges.usual)]
         entries = list(range(len(columns)))
@@ -57,7 +68,7 @@ class Binning:
         self._edges, self._first_edges = numpy.full(self.gaps.sum(), numpy.inf), self.gaps.cumsum() - self.gaps
         for first, (_, own) in zip(self._first_edges, columns):
             self._edges[first : first + len(own)] = own
-        most_weight, most_copies = summary.total_weight * MOST_DRAWS, MOST_COPIES if has_weights else 1
+        most_weight, most_copies = summary.total_weight * MOST_DRAWS, recipe.most_copies
         self._only_counts = bool(recipe.classes) and not has_weights and most_weight < 2**31
         #: Of a shard's histograms.
         self.dtype = numpy.dtype(numpy.int32 if self._only_counts else numpy.int64)
@@ -90,7 +101,9 @@ class Binning:
         if rule.classes:
             classes, amounts = rows.targets, weights[:, None][:, : not self._only_counts]
         else:
-            sums = _to_digits(weights * ((rows.targets - self._origin) / self._spread), rule.sum_digits, rule.base)
+            # A row with no weight may lie far outside the others' spread.
+            targets = numpy.where(lots.copies, rows.targets, self._origin)
+            sums = _to_digits(weights * ((targets - self._origin) / self._spread), rule.sum_digits, rule.base)
             # Squaring the rounded target keeps its rounding out of the difference that gives a variance.
             squares = _to_digits(_from_digits(sums, rule.base) ** 2 / weights, rule.square_digits, rule.base)
             classes, amounts = rows.targets[:0], numpy.column_stack([weights, sums, squares])

@@ -28,6 +28,8 @@ _HARMFUL = 0.05
 _FEATURES_THAT_TELL_COPIES = 3
 #: If more of a feature's values are in several of the sample's rows, they may be codes even if they are not whole.
 _REPEATED_SHARE_OF_CODES = 0.2
+#: So may they if this many are common, however many others are rare.
+_FEWEST_COMMON_CODES = 16
 
 
 class Edges(NamedTuple):
@@ -134,9 +136,10 @@ class _Chooser:
         numpy.concatenate(columns, out=cells)
         keys = keys[: self._loops.make_keys(cells, cells.view(numpy.int32), keys)]
         keys.sort()
-        self.distinct, repeated, self._are_whole = self._loops.tally(keys, cells, self._targets.rows, self._own)
+        self.distinct, repeated, common, self._are_whole = self._loops.tally(keys, cells, self._targets.rows, self._own)
         #: No test of one feature shows codes that matter only beside another, so all such features count as codes.
-        self.may_be_codes = self._are_whole or repeated > _REPEATED_SHARE_OF_CODES * self.distinct
+        repeats = repeated > _REPEATED_SHARE_OF_CODES * self.distinct or common >= _FEWEST_COMMON_CODES
+        self.may_be_codes = self._are_whole or repeats
         if self.distinct <= bins:
             self.cuts = numpy.arange(1, self.distinct)
         else:

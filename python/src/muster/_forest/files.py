@@ -1,141 +1,133 @@
-"""Shards of rows in Parquet or CSV files."""
+"""A table in files: its census, which reads every piece, and the bundles of pieces that later stages work on."""
 
 from __future__ import annotations
 
-import gzip
 import hashlib
-import lzma
+import math
 import os
-import warnings
-import zipfile
-import zlib
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-import fsspec
-import pyarrow
+import numpy
 
-from .binning import Binned, Binning
-from .columns import Columns, row_numbers_among, rows_of
-from .crew import Crew
-from .indexes import warn_of_row_numbers
-from .labels import Labels, classes_of
-from .rows import Array, Lots, Rows
+from .._lake import Piece, Table
+from .._lake.labels import Labels, classes_of
+from .retries import despite_failures
+from .rows import Array, Rows, joined
+from .staff import Desk, Staff, Stage
 from .summary import Summary
-from .survey import EXTREMES, SAMPLE_ROWS, Survey
-from .tables import partitions_among, read_table
 
-#: Of each feature, at each end, however small a file's share of the rows.
-_FEWEST_EXTREMES = 32
+#: A worker's memory over the stored bytes of a piece, and of a bundle. Parquet's cells may unpack to ten times that.
+_PIECES_TO_MEMORY, _BUNDLES_TO_MEMORY = 128, 32
+_FEWEST_BUNDLE_BYTES = 2 << 20
 
 
-class _Contents(NamedTuple):
-    features: tuple[str, ...]
-    #: The features that look like saved row numbers in this file.
-    row_numbers: set[str]
+class Reader(NamedTuple):
+    """Every reading of a piece goes through it."""
+
+    table: Table
+
+    def read(self, piece: Piece) -> tuple[Rows, Labels | None] | None:
+        """None if it has no rows. A classifier's targets are places among the piece's own labels."""
+        cells = despite_failures(f"reading {piece}", self.table.read, piece)
+        if not cells.row_count:
+            return None
+        labels, targets = cells.labels() if self.table.has_classes else (None, cells.targets())
+        return Rows(cells.numbers(self.table.features), targets, cells.weights()), labels
+
+
+class Found(NamedTuple):
+    """What the census found in a piece that has rows."""
+
+    piece: Piece
     digest: bytes
     labels: Labels | None
     summary: Summary
 
 
-class File(NamedTuple):
-    """A shard that has been read and checked."""
+class FileBundle(NamedTuple):
+    """Neighbouring pieces, which are one task in each stage."""
 
-    url: str
-    number: int
-    digest: bytes
-    row_count: int
-    columns: Columns
-    #: The class of each of its own labels, in their order.
-    class_numbers: Array | None
+    first_row: int
+    reader: Reader
+    #: Each with its digest, and the class of each of its own labels.
+    pieces: Sequence[tuple[Piece, bytes, Array | None]]
 
-    def rows(self) -> Rows:
-        _, _, _, rows = _read(self.url, self.columns)
-        if _digest(rows) != self.digest:
-            raise ValueError(f"{self.url} has changed during the training")
-        return rows if self.class_numbers is None else rows._replace(targets=self.class_numbers[rows.targets])
-
-    def binned(self, binning: Binning) -> Binned:
-        rows = self.rows()
-        return binning.apply(rows, Lots.of(rows, binning.least_weight, self.number))
+    def rows(self, desk: Desk, is_last_use: bool = False) -> Rows | None:
+        """Reads only the pieces that this worker does not hold."""
+        found = []
+        for piece, digest, classes in self.pieces:
+            rows = desk.held(digest) or _read_again(desk, self.reader, piece, digest)
+            found.append(rows if classes is None else rows._replace(targets=classes[rows.targets]))
+        for _, digest, _ in self.pieces if is_last_use else ():
+            desk.drop(digest)
+        return joined(found) if found else None
 
 
-class Files:
-    """Has the workers read and check every shard, so that nobody has to hold them all."""
+def piece_bytes_for(memory: int) -> int:
+    return max(1, memory // _PIECES_TO_MEMORY)
 
-    def __init__(self, crew: Crew, urls: Sequence[str], columns: Columns) -> None:
-        located = list(map(_anchored, urls))
-        partitions, unusable = partitions_among(located, columns.special)
-        columns = columns._replace(partitions=partitions)
-        occasion = os.urandom(8)  # The files may have changed since an earlier call read them.
-        contents = list(crew.map_in_bundles(_contents_of, (columns, occasion), located))
-        self.features = contents[0].features
-        if left_out := [name for name in unusable if name not in self.features]:
-            warnings.warn(
-                f"the partitions {left_out} are left out, as not every shard has a number there", stacklevel=2
-            )
-        columns = columns._replace(features=self.features)
-        # Those with other columns than the first, or in another order, are read again and judged by its.
-        others = [k for k, own in enumerate(contents) if own.features != self.features]
-        for k, own in zip(others, crew.map_in_bundles(_contents_of, (columns, occasion), [located[k] for k in others])):
-            contents[k] = own
-        if skipped := sorted(set.intersection(*(own.row_numbers for own in contents))):
-            warn_of_row_numbers(skipped)
-            self.features = tuple(name for name in self.features if name not in skipped)
-            columns = columns._replace(features=self.features, skipped=tuple(skipped))
-            contents = list(crew.map_in_bundles(_contents_of, (columns, occasion), located))
+
+class Census:
+    """Has the workers read and check every piece. Each driver does, since only that shows what the files hold now."""
+
+    def __init__(self, staff: Staff, table: Table, pieces: Sequence[Piece], seats: int) -> None:
+        reader, groups = Reader(table), _bundled(pieces, staff.size, staff.memory)
+        stage = Stage(f"census-{os.urandom(6).hex()}", _count, reader, groups, seats)
+        by_group: list[list[Found]] = list(staff.results(stage))
+        found = [each for group in by_group for each in group]
+        if not found:
+            raise ValueError(f"the table has no rows, in {pieces[0]}{' or any other file' * (len(pieces) > 1)}")
         self.classes: Array | None = None
-        numbers: list[Any] = [None] * len(urls)
-        summaries = [own.summary for own in contents]
-        if columns.has_classes:
-            labels = [own.labels for own in contents if own.labels is not None]
-            self.classes, numbers = classes_of(labels, located, columns.label)
+        numbers: list[Any] = [None] * len(found)
+        summaries = [each.summary for each in found]
+        if table.has_classes:
+            labels = [each.labels for each in found if each.labels is not None]
+            self.classes, numbers = classes_of(labels, [str(each.piece) for each in found], table.label)
             summaries = list(map(Summary.renumbered, summaries, numbers))
-        self.summary = Summary.together(summaries)
-        self.shards = [
-            File(url, k, own.digest, own.summary.row_count, columns, numbers[k])
-            for k, (url, own) in enumerate(zip(located, contents))
-        ]
+        self.summary = Summary.together(summaries).rounded()
+        self.digest = hashlib.sha256(b"".join(each.digest for each in found)).hexdigest()[:24]
+        #: Empty ones keep their places, so that each worker is asked for the bundles that it has read.
+        self.bundles: list[FileBundle] = []
+        first_row, numbering = 0, iter(numbers)
+        for group in [found] if self.summary.is_tiny else by_group:
+            own = [(each.piece, each.digest, next(numbering)) for each in group]
+            self.bundles.append(FileBundle(first_row, reader, own))
+            first_row += sum(each.summary.row_count for each in group)
 
 
-def survey_of(table: Summary, file: File) -> Survey:
-    """For a table that no worker holds.
-
-    The file's contents salt its tickets, so that equal rows are drawn apart, and the files' order cannot matter.
-    """
-    rows = file.rows()
-    tickets = Lots.of(rows, 0, int.from_bytes(file.digest[:8], "little")).tickets
-    # Twice its share, since all that a file sends passes through the driver.
-    extremes = min(EXTREMES, _FEWEST_EXTREMES + 2 * EXTREMES * len(tickets) // table.row_count)
-    return Survey.of(rows, tickets, table, EXTREMES if table.row_count <= SAMPLE_ROWS else extremes)
-
-
-def _anchored(url: str) -> str:
-    """Makes a local path absolute, since a worker's current folder may differ. Hosts and chains stay as they are."""
-    *chain, last = url.split("::")
-    if fsspec.core.split_protocol(last)[0] in (None, "file", "local"):
-        last = fsspec.filesystem("file").unstrip_protocol(last)
-    return "::".join([*chain, last])
+def _bundled(pieces: Sequence[Piece], workers: int, memory: int) -> list[list[Piece]]:
+    """Into about as many bytes each, and as many bundles for each worker."""
+    total, most = max(1, sum(piece.bytes for piece in pieces)), max(1, memory // _BUNDLES_TO_MEMORY)
+    count = min(math.ceil(total / most / workers) * workers, math.ceil(total / min(most, _FEWEST_BUNDLE_BYTES)))
+    bundles: dict[int, list[Piece]] = {}
+    before = 0
+    for piece in pieces:
+        bundles.setdefault(min(count - 1, (2 * before + piece.bytes) * count // (2 * total)), []).append(piece)
+        before += piece.bytes
+    return list(bundles.values())
 
 
-def _contents_of(terms: tuple[Columns, bytes], url: str) -> _Contents:
-    features, row_numbers, labels, rows = _read(url, terms[0])
-    return _Contents(features, row_numbers, _digest(rows), labels, Summary.of(rows))
+def _count(desk: Desk, reader: Reader, pieces: Sequence[Piece]) -> list[Found]:
+    found = []
+    for piece in pieces:
+        if reading := _read_and_hold(desk, reader, piece):
+            rows, labels, digest = reading
+            found.append(Found(piece, digest, labels, Summary.of(rows)))
+    return found
 
 
-def _digest(rows: Rows) -> bytes:
-    return b"".join(hashlib.sha256(array.T.data).digest()[:8] for array in rows if array is not None)
+def _read_again(desk: Desk, reader: Reader, piece: Piece, digest: bytes) -> Rows:
+    reading = _read_and_hold(desk, reader, piece)
+    if reading is None or reading[2] != digest:
+        raise ValueError(f"{piece} has changed during the training")
+    return reading[0]
 
 
-def _read(url: str, columns: Columns) -> tuple[tuple[str, ...], set[str], Labels | None, Rows]:
-    try:
-        text = columns.label if columns.has_classes else None
-        table = read_table(url, columns.special, text, columns.partitions)
-        features, labels, rows = rows_of(table, columns)
-        return features, row_numbers_among(table, features), labels, rows
-    except (ValueError, EOFError, lzma.LZMAError, zlib.error, zipfile.BadZipFile, pyarrow.ArrowException) as error:
-        raise ValueError(f"{url}: {error}") from None
-    except OSError as error:
-        if type(error) not in (OSError, gzip.BadGzipFile) or error.errno is not None:
-            raise
-        raise ValueError(f"{url}: {error}") from None  # A decompressor's complaint, which names no file.
+def _read_and_hold(desk: Desk, reader: Reader, piece: Piece) -> tuple[Rows, Labels | None, bytes] | None:
+    if (reading := reader.read(piece)) is None:
+        return None
+    rows, labels = reading
+    digest = hashlib.sha256(rows.digest() + repr(labels).encode()).digest()[:16]
+    desk.hold(digest, rows, sum(array.nbytes for array in rows if isinstance(array, numpy.ndarray)))
+    return rows, labels, digest

@@ -13,10 +13,10 @@ from .._handle import Blocking
 from .._objects import Map
 from .._tasks import Task, Tasks
 from .binning import Binned, Binning
-from .crew import run_while_there_is_time
 from .recipe import Recipe
-from .rows import Array, Lots, Rows
+from .rows import Array
 from .sapling import Sapling
+from .shifts import run_while_there_is_time
 
 #: Of one shard's histograms in one pass. A level that needs more takes several.
 PASS_BYTES = 64 << 20
@@ -129,9 +129,3 @@ def work_on_pass(plan: Plan, number: int) -> None:
         run_while_there_is_time(plan.splitting(client, number), split)
     if grove.cache_info().currsize and (kept := grove()):
         _latest[:] = [kept]
-
-
-def load_kernels(recipe: Recipe, binning: Binning, rows: Rows) -> None:
-    """Has a worker load or compile its loops while the driver prepares the shards."""
-    sapling = Sapling(recipe, binning, 0, 1, 1)
-    sapling.decide(sapling.count(0, binning.apply(rows, Lots.of(rows, binning.least_weight))))

@@ -8,18 +8,23 @@ from concurrent.futures import FIRST_COMPLETED, BrokenExecutor, wait
 from functools import partial
 from typing import Any, Callable
 
+import numpy
+
+from .. import worker
 from .._errors import MusterError, Status
 from .._run.board import patiently
-from .._run.pickling import Shared
 from .._run.run import Run
 from .._run.threads import map_on_threads
-from . import grove, shelf
+from . import grove
 from .binning import Binned, Binning
 from .crew import FORESTS, Crew, has_no_answer
+from .front import Part, rows_between
 from .grove import Grove, Plan, work_on_pass
 from .recipe import Recipe
-from .rows import THREADS, Lots, Rows, even_slices, part_of
+from .rows import THREADS, even_slices
 from .sapling import Sapling
+from .shelf import Place, Shelf
+from .table import Tree
 
 _TREES_TOGETHER = 32
 _LEAST_PASS_BYTES = 4 << 20
@@ -28,38 +33,25 @@ _MOST_SHARD_ROWS = 500_000
 
 
 class Levels:
-    def __init__(self, crew: Crew, recipe: Recipe, binning: Binning) -> None:
-        self._crew = crew
-        self._recipe = recipe
-        self._binning = binning
+    def __init__(self, crew: Crew, recipe: Recipe, binning: Binning, digest: str) -> None:
+        self._crew, self._recipe, self._binning, self._digest = crew, recipe, binning, digest
 
-    def grow_on_rows(self, rows: Rows, lots: Lots, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
-        total, run = len(rows.targets), self._crew.run
+    def grow_on_parts(self, shelf: Shelf | Place, parts: Sequence[Part]) -> Iterator[Tree]:
+        total = sum(part.row_count for part in parts)
         # Each shard sends whole histograms, so more of them than there are workers would only add bytes.
         count = max(min(self._crew.size, total // _FEWEST_SHARD_ROWS), -(-total // _MOST_SHARD_ROWS))
-        self._crew.prepare(count, grove.load_kernels, self._recipe, self._binning, part_of(rows, slice(2)))
-        shares: list[Shared] = []
+        for sapling in self.grow([partial(_shard, shelf, parts, own) for own in even_slices(total, count)]):
+            places = numpy.flatnonzero(sapling.sums * (sapling.splits[:, :1] < 0))
+            leaves = numpy.column_stack([places, sapling.sums.take(places)])
+            yield Tree(sapling.seed, sapling.depth, sapling.splits, leaves, sapling.sums.shape[1])
 
-        def prepare(part: slice) -> Callable[[], Binned]:
-            binned = self._binning.apply(part_of(rows, part), lots.part(part))
-            if run is None:
-                return lambda: binned
-            shares.append(shared := run.share(binned))
-            return partial(shelf.fetch, shared.pickled)
-
-        try:
-            yield from self.grow(map_on_threads("muster-forest", THREADS, prepare, even_slices(total, count)), on_pass)
-        finally:
-            while run is not None and shares:
-                run._unshare(shares.pop())
-
-    def grow(self, shards: Sequence[Callable[[], Binned]], on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+    def grow(self, shards: Sequence[Callable[[], Binned]]) -> Iterator[Sapling]:
         """The nodes' heaps bound a task's writes, which only a refusal tells. Smaller passes give the same trees."""
         plan = Plan("", self._recipe, self._binning, shards, grove.PASS_BYTES)
         while plan.recipe.seeds:
-            job = None if self._crew.run is None else _Job(self._crew.run, plan)  # Fails if the cluster is quite full.
+            job = None if self._crew.run is None else _Job(self._crew.run, plan, self._digest)
             try:
-                for sapling in self._grow(plan, job, on_pass):
+                for sapling in self._grow(plan, job):
                     plan = plan._replace(recipe=plan.recipe._replace(seeds=plan.recipe.seeds[1:]))
                     yield sapling
             except MusterError as error:
@@ -67,7 +59,7 @@ class Levels:
                     raise
                 plan = plan._replace(pass_bytes=plan.pass_bytes // 2)
 
-    def _grow(self, whole: Plan, job: _Job | None, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+    def _grow(self, whole: Plan, job: _Job | None) -> Iterator[Sapling]:
         seeds = whole.recipe.seeds
         together = min(_TREES_TOGETHER, whole.nodes_per_pass)
         for first in range(0, len(seeds), together):
@@ -77,10 +69,14 @@ class Levels:
             )
             while trees.growing():
                 trees.apply(_pass_here(trees) if job is None else job.make_pass(trees))
-                on_pass(max(sapling.depth for sapling in trees.saplings))
             yield from trees.saplings
         if job is not None:
             job.end()
+
+
+def _shard(shelf: Shelf | Place, parts: Sequence[Part], rows: slice) -> Binned:
+    own = shelf.shelf(worker.client()) if isinstance(shelf, Place) else shelf
+    return Binned.together(list(rows_between(own, parts, rows)))
 
 
 def _is_of_too_large_task(error: MusterError) -> bool:
@@ -100,10 +96,10 @@ def _pass_here(trees: Grove) -> dict[str, Any]:
 class _Job:
     """A forest's objects in a run. A later driver finds them by the fingerprint of all that decides their contents."""
 
-    def __init__(self, run: Run, plan: Plan) -> None:
+    def __init__(self, run: Run, plan: Plan, digest: str) -> None:
         self._run = run
         self._names = run.client.map(FORESTS)
-        self.fingerprint = Crew(run).fingerprint(plan)
+        self.fingerprint = Crew(run).fingerprint((plan.recipe, plan.pass_bytes, len(plan.shards), digest))
         fresh = f"run/forest/{uuid.uuid4().hex[:12]}"  # A set is done only once, and an equal forest may follow.
         self.name = patiently(self._names.put_if_absent, self.fingerprint, fresh) or fresh
         self._passes: list[tuple[Plan, int]] = []

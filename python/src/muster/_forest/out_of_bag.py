@@ -2,53 +2,62 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterable, Sequence
-from typing import TYPE_CHECKING, Callable, NamedTuple
+from functools import partial
+from typing import Callable, NamedTuple
 
 import numpy
 
-from .rows import Array, Lots, Rows
+from .binning import Binned, Binning
+from .front import Part
+from .rows import Array, Lots, even_slices
+from .shelf import Parcel
+from .staff import Desk, Staff, Stage
+from .table import Tree
 
-if TYPE_CHECKING:
-    from .files import File
-
-
-class PlainTree(NamedTuple):
-    seed: int
-    #: Whose features are the table's own.
-    splits: Array
-    thresholds: Array
-    predictions: Array
-
-    def predict(self, features: Array) -> Array:
-        from .loops.cells import find_leaves
-
-        leaves = numpy.empty(len(features), numpy.int64)
-        find_leaves(numpy.ascontiguousarray(features), self.splits.copy(), self.thresholds.copy(), leaves)
-        predictions: Array = self.predictions[leaves]
-        return predictions
+#: A worker's memory over what one task's rows take.
+_TASKS_TO_MEMORY = 8
 
 
-def out_of_bag(trees: Iterable[tuple[int, Callable[[Array], Array]]], width: int, rows: Rows, lots: Lots) -> Array:
-    """For each row, the mean prediction of the trees that did not draw it, or NaN. A tree is a seed and a function."""
-    totals, votes = numpy.zeros((len(rows.targets), width)), numpy.zeros((len(rows.targets), 1))
-    features = numpy.ascontiguousarray(rows.features)
+class Forest(NamedTuple):
+    binning: Binning
+    trees: Sequence[Parcel]
+    #: What a tree predicts that has drawn no row.
+    mean: Array
+
+
+def out_of_bag(trees: Iterable[tuple[int, Callable[[Array], Array]]], width: int, lots: Lots) -> Array:
+    """For each row, the mean prediction of the trees that did not draw it, or NaN.
+
+    A tree is a seed, and a function of rows' numbers.
+    """
+    totals, votes = numpy.zeros((len(lots.tickets), width)), numpy.zeros((len(lots.tickets), 1))
     for seed, predict in trees:
         left_out = numpy.flatnonzero(lots.draws(seed) == 0)
-        totals[left_out] += predict(features[left_out])
+        totals[left_out] += predict(left_out)
         votes[left_out] += 1
     means: Array = totals / numpy.where(votes, votes, numpy.nan)
     return means
 
 
-def out_of_bag_in_file(
-    forest: tuple[float, Sequence[PlainTree]], shard: tuple[File, Array | None]
-) -> tuple[Array, Array]:
-    """And the rows' targets. The file comes with its rows' tickets, if those were numbered in the whole table."""
-    (least_weight, trees), (file, tickets) = forest, shard
-    rows = file.rows()
-    lots = (
-        Lots.of(rows, least_weight, file.number) if tickets is None else Lots.with_tickets(rows, least_weight, tickets)
-    )
-    predicting = [(tree.seed, tree.predict) for tree in trees]
-    return out_of_bag(predicting, trees[0].predictions.shape[1], rows, lots), rows.targets
+def out_of_bag_in_parts(staff: Staff, digest: str, forest: Forest, parts: Sequence[Part]) -> tuple[Array, Array]:
+    """And the rows' targets. Each task reads all the trees, so there are as few as keep the workers busy."""
+    size = sum(part.row_count for part in parts) * (forest.binning.row_bytes + 24 * len(forest.mean) + 64)
+    count = min(len(parts), max(staff.size, math.ceil(size * _TASKS_TO_MEMORY / staff.memory)))
+    groups = [parts[own] for own in even_slices(len(parts), count)]
+    name = f"out-of-bag-{digest}-{len(parts)}-{count}"
+    predictions, targets = zip(*staff.results(Stage(name, _score, forest, groups, duplicates=True)))
+    return numpy.concatenate(predictions), numpy.concatenate(targets)
+
+
+def _score(desk: Desk, forest: Forest, parts: Sequence[Part]) -> tuple[Array, Array]:
+    desk.drop("table")
+    rows = Binned.together(list(desk.shelf.get_all([part.binned for part in parts])))
+
+    def predict(tree: Tree, numbers: Array) -> Array:
+        return tree.predict(forest.binning, rows.bins, numbers) if len(tree.leaves) else forest.mean
+
+    trees = ((tree.seed, partial(predict, tree)) for tree in desk.shelf.get_all(forest.trees))
+    targets = numpy.concatenate(list(desk.shelf.get_all([part.targets for part in parts])))
+    return out_of_bag(trees, len(forest.mean), rows.lots), targets

@@ -18,3 +18,5 @@ class Recipe(NamedTuple):
     max_bins: int
     #: A lighter row is drawn less often, and then has this weight.
     least_weight: float
+    #: A row is drawn as this many lighter ones at most. It is 1 unless the weights are counts.
+    most_copies: int

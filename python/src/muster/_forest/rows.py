@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import math
 import os
 import sys
@@ -11,14 +12,16 @@ from typing import NamedTuple
 import numpy
 
 from .loops.layout import Array as Array
+from .recipe import Recipe
 
-#: A heavy row is drawn as several lighter ones, so that a whole weight means the same as repeating the row.
+#: Weights are counts if all are whole and none is above this. Each then means the same as repeating its row.
 MOST_COPIES = 16
 #: The most often that one copy is drawn.
 MOST_DRAWS = 8
 #: With which a driver prepares a table.
 THREADS = min(8, len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1)
 
+_CELLS_AT_ONCE = 1 << 18
 _POISSON = numpy.searchsorted(
     numpy.cumsum([math.exp(-1) / math.factorial(k) for k in range(MOST_DRAWS)]), (numpy.arange(4096) + 0.5) / 4096
 ).astype(numpy.uint8)
@@ -33,13 +36,17 @@ class Rows(NamedTuple):
     def weights_or_ones(self) -> Array:
         return numpy.ones(len(self.targets)) if self.weights is None else self.weights
 
-    def copies(self) -> Array:
-        copies: Array = numpy.minimum(numpy.ceil(self.weights_or_ones()), MOST_COPIES).astype(numpy.uint8)
+    def copies(self, most: int) -> Array:
+        copies: Array = numpy.minimum(numpy.ceil(self.weights_or_ones()), most).astype(numpy.uint8)
         return copies
+
+    def digest(self) -> bytes:
+        arrays = (array.T if array.flags.f_contiguous else array for array in self if array is not None)
+        return b"".join(hashlib.sha256(numpy.ascontiguousarray(array).data).digest()[:16] for array in arrays)
 
 
 class Lots(NamedTuple):
-    """What decides how often a tree draws each row. It depends on the rows' contents, and not on where they are."""
+    """What decides how often a tree draws each row."""
 
     tickets: Array
     copies: Array
@@ -47,24 +54,36 @@ class Lots(NamedTuple):
     chances: Array | None
 
     @staticmethod
-    def of(rows: Rows, least_weight: float, salt: int = 0) -> Lots:
-        return Lots.with_tickets(rows, least_weight, tickets_for(Lots.hashes_of(rows, salt), rows.copies()))
+    def of(rows: Rows, recipe: Recipe) -> Lots:
+        """Of a whole table, by its rows' contents."""
+        return Lots.with_tickets(rows, recipe, tickets_for(Lots.hashes_of(rows), rows.copies(recipe.most_copies)))
 
     @staticmethod
-    def with_tickets(rows: Rows, least_weight: float, tickets: Array) -> Lots:
-        copies = rows.copies()
+    def with_tickets(rows: Rows, recipe: Recipe, tickets: Array) -> Lots:
+        copies, least_weight = rows.copies(recipe.most_copies), recipe.least_weight
         if rows.weights is None or not least_weight:
             return Lots(tickets, copies, None)
         return Lots(tickets, copies, numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1))
 
     @staticmethod
-    def hashes_of(rows: Rows, salt: int = 0) -> Array:
+    def hashes_of(rows: Rows) -> Array:
+        """Equal rows get equal ones, whatever bits their gaps and zeros have."""
         factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
-        hashes = numpy.einsum("ij,j->i", rows.features.view(numpy.uint32), factors)
-        return scramble(scramble(hashes + numpy.uint64(salt)) + rows.targets.astype(float).view(numpy.uint64))
+        hashes, step = numpy.empty(len(rows.targets), numpy.uint64), 1 + _CELLS_AT_ONCE // len(factors)
+        for first in range(0, len(hashes), step):
+            cells = rows.features[first : first + step] + numpy.float32(0)
+            cells[numpy.isnan(cells)] = numpy.nan
+            hashes[first : first + step] = numpy.einsum("ij,j->i", cells.view(numpy.uint32), factors)
+        return scramble(scramble(hashes) + (rows.targets + 0.0).view(numpy.uint64))
 
     def part(self, which: slice) -> Lots:
         return Lots(self.tickets[which], self.copies[which], None if self.chances is None else self.chances[which])
+
+    @staticmethod
+    def together(parts: Sequence[Lots]) -> Lots:
+        tickets, copies, chances = zip(*parts)
+        all_chances = None if chances[0] is None else numpy.concatenate(chances)
+        return Lots(numpy.concatenate(tickets), numpy.concatenate(copies), all_chances)
 
     def draws(self, seed: int) -> Array:
         """A Poisson sample, which needs no knowledge of other shards."""
@@ -90,6 +109,10 @@ def tickets_for(hashes: Array, copies: Array) -> Array:
     before = copies[order].cumsum(dtype=numpy.uint64) - copies[order]
     tickets[order] += before - numpy.maximum.accumulate(before * (numpy.diff(ordered, prepend=ordered[:1]) != 0))
     return tickets
+
+
+def tickets_at(first_row: int, count: int) -> Array:
+    return scramble(numpy.arange(first_row + 1, first_row + count + 1, dtype=numpy.uint64))
 
 
 def even_slices(total: int, count: int) -> list[slice]:

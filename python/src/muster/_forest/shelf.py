@@ -1,4 +1,7 @@
-"""Where a forest's large values wait between processes: in a local run's folder, or else with the run."""
+"""Where a forest's large values wait between processes: in memory, a folder, the run's storage or the cluster.
+
+Each write gets a new name, which counts only once a task has committed it. So no reader meets half an object.
+"""
 
 from __future__ import annotations
 
@@ -7,24 +10,189 @@ import pickle
 import shutil
 import tempfile
 import time
+import uuid
 import zlib
-from contextlib import suppress
-from functools import partial
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, Callable, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 from .._client import Client
+from .._run import storage
 from .._run.board import patiently
-from .._run.serving import current_worker
+from .._run.threads import map_on_threads
+from .retries import despite_failures
 
-T = TypeVar("T")
+#: What stands for a value on a shelf. Between processes it is a name, or a small value's own pickle.
+Parcel = Any
 
 _PREFIX = "muster-forest-"
 #: As long as a run is kept by default.
 _ABANDONED_AFTER_SECONDS = 7 * 24 * 3600
-_CHUNK_BYTES = 1 << 20
-#: A smaller tree is its own receipt.
 _LARGE_BYTES = 32 << 10
+_READS_AT_ONCE = 4
+#: The cluster keeps chunks in several maps, so that several groups share them.
+_CHUNK_BYTES, _MAPS = 1 << 20, 8
+_MARKER = "marker"
+
+
+class LostError(FileNotFoundError):
+    """Something has removed a forest's working files, so a later driver must begin again."""
+
+
+class Shelf:
+    """This one keeps values as they are, for one process."""
+
+    def put(self, value: object, is_rows: bool = False) -> Parcel:
+        """A parcel never holds rows itself, since the driver has all the parcels."""
+        return value
+
+    def get(self, parcel: Parcel) -> Any:
+        return parcel
+
+    def get_all(self, parcels: Sequence[Parcel]) -> Iterator[Any]:
+        return map(self.get, parcels)
+
+
+class SharedShelf(Shelf):
+    def put(self, value: object, is_rows: bool = False) -> Parcel:
+        pickled = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+        return pickled if len(pickled) < _LARGE_BYTES and not is_rows else self.write(pickled)
+
+    def get(self, parcel: Parcel) -> Any:
+        return pickle.loads(parcel if isinstance(parcel, bytes) else self.read(parcel))
+
+    def get_all(self, parcels: Sequence[Parcel]) -> Iterator[Any]:
+        for first in range(0, len(parcels), _READS_AT_ONCE):
+            yield from map_on_threads("muster-forest", _READS_AT_ONCE, self.get, parcels[first:][:_READS_AT_ONCE])
+
+    def write(self, data: bytes) -> str:
+        raise NotImplementedError
+
+    def read(self, name: str) -> bytes:
+        raise NotImplementedError
+
+    def prepare(self) -> None:
+        """Once, before its first use."""
+
+    def is_intact(self) -> bool:
+        return True
+
+    def clear(self) -> None:
+        raise NotImplementedError
+
+
+class FolderShelf(SharedShelf):
+    """A temporary folder of this machine."""
+
+    def __init__(self, folder: str) -> None:
+        self._folder = folder
+
+    def write(self, data: bytes) -> str:
+        with self._lost_if_missing(), tempfile.NamedTemporaryFile(dir=self._folder, delete=False) as file:
+            file.write(data)
+        return os.path.basename(file.name)
+
+    def read(self, name: str) -> bytes:
+        with self._lost_if_missing():
+            return Path(self._folder, name).read_bytes()
+
+    def get(self, parcel: Parcel) -> Any:
+        if isinstance(parcel, bytes):
+            return super().get(parcel)
+        with self._lost_if_missing(), Path(self._folder, parcel).open("rb") as file:
+            return pickle.load(file)  # Arrays are read straight into their places.
+
+    def get_all(self, parcels: Sequence[Parcel]) -> Iterator[Any]:
+        return map(self.get, parcels)
+
+    def is_intact(self) -> bool:
+        """Its files are not synced, so they cannot be trusted once the machine has restarted."""
+        return os.path.isdir(self._folder) and os.path.getmtime(self._folder) > time.time() - time.monotonic()
+
+    def clear(self) -> None:
+        shutil.rmtree(self._folder, ignore_errors=True)
+
+    @contextmanager
+    def _lost_if_missing(self) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError:
+            raise LostError(
+                f"the forest's folder {self._folder} is gone, or this worker is on another machine"
+            ) from None
+
+
+class StorageShelf(SharedShelf):
+    def __init__(self, folder: str) -> None:
+        self._folder = folder
+
+    def write(self, data: bytes) -> str:
+        name = uuid.uuid4().hex
+        despite_failures(f"writing the forest's file {name} in storage", storage.write, self._folder, name, data)
+        return name
+
+    def read(self, name: str) -> bytes:
+        try:
+            return despite_failures(f"reading the forest's file {name} in storage", storage.read, self._folder, name)
+        except FileNotFoundError:
+            raise LostError(f"the forest's file {name} is gone from storage, or this worker sees another") from None
+
+    def prepare(self) -> None:
+        storage.write(self._folder, _MARKER, memoryview(b""))
+
+    def is_intact(self) -> bool:
+        with suppress(LostError):
+            return self.read(_MARKER) == b""
+        return False
+
+    def clear(self) -> None:
+        despite_failures("deleting the forest's files in storage", storage.delete_folder, self._folder)
+
+
+class ClusterShelf(SharedShelf):
+    def __init__(self, client: Client, maps: Sequence[str]) -> None:
+        self._maps = [client.map(name) for name in maps]
+
+    def write(self, data: bytes) -> str:
+        starts = range(0, len(data), _CHUNK_BYTES)
+        name = f"{uuid.uuid4().hex}-{len(starts)}"
+        for chunk, start in enumerate(starts):
+            key = f"{name}/{chunk}"
+            patiently(self._map_of(key).set, key, data[start : start + _CHUNK_BYTES])
+        return name
+
+    def read(self, name: str) -> bytes:
+        keys = [f"{name}/{chunk}" for chunk in range(int(name.partition("-")[2]))]
+        chunks = [patiently(self._map_of(key).get, key) for key in keys]
+        if None in chunks:
+            raise LostError(f"the forest's data {name} is gone from the cluster")
+        return b"".join(chunks)
+
+    def clear(self) -> None:
+        map_on_threads("muster-forest", _MAPS, lambda own: patiently(own.delete), self._maps)
+
+    def _map_of(self, key: str) -> Any:
+        return self._maps[zlib.crc32(key.encode()) % len(self._maps)]
+
+
+class Place(NamedTuple):
+    """How any of a run's processes finds a forest's objects and its shelf."""
+
+    #: What its objects' names begin with.
+    name: str
+    #: None for the cluster.
+    folder: str | None
+    is_temporary: bool
+
+    @property
+    def maps_of_shelf(self) -> list[str]:
+        return [] if self.folder else [f"{self.name}/shelf/{number}" for number in range(_MAPS)]
+
+    def shelf(self, client: Client) -> SharedShelf:
+        if self.folder is None:
+            return ClusterShelf(client, self.maps_of_shelf)
+        return (FolderShelf if self.is_temporary else StorageShelf)(self.folder)
 
 
 def new_folder() -> str:
@@ -34,70 +202,3 @@ def new_folder() -> str:
             if folder.stat().st_mtime < time.time() - _ABANDONED_AFTER_SECONDS:
                 shutil.rmtree(folder)
     return tempfile.mkdtemp(prefix=_PREFIX)
-
-
-def is_intact(folder: str) -> bool:
-    """Its files are not synced, so they cannot be trusted once the machine has restarted."""
-    return os.path.isdir(folder) and os.path.getmtime(folder) > time.time() - time.monotonic()
-
-
-def parcel(folder: str | None, value: T) -> Callable[[], T]:
-    """What gives the value back in any of the run's processes. Without a folder, it holds the value."""
-    return partial(_itself, value) if folder is None else partial(_read, _write(folder, value))
-
-
-def fetch(pickled: list[Any]) -> Any:
-    """A value that the driver has shared. As an argument it would be fetched by every call, and stay in a cache."""
-    return current_worker().attempts.fetch(pickled)
-
-
-class Shelf(NamedTuple):
-    """A forest's finished trees. Every attempt at a tree writes the same bytes, and its task commits the receipt."""
-
-    name: str
-    folder: str | None
-
-    def put(self, client: Client, number: int, tree: object) -> bytes | str | int:
-        if self.folder is not None:
-            return _write(self.folder, tree)
-        packed = zlib.compress(pickle.dumps(tree), level=1)
-        if len(packed) < _LARGE_BYTES:
-            return packed
-        starts = range(0, len(packed), _CHUNK_BYTES)
-        for chunk, start in enumerate(starts):
-            patiently(self._chunks(client, number).set, str(chunk), packed[start : start + _CHUNK_BYTES])
-        return len(starts)
-
-    def get(self, client: Client, number: int, receipt: bytes | str | int) -> Any:
-        if isinstance(receipt, str):
-            return _read(receipt)
-        if isinstance(receipt, int):
-            receipt = b"".join(patiently(self._chunks(client, number).get, str(chunk)) for chunk in range(receipt))
-        return pickle.loads(zlib.decompress(receipt))
-
-    def free(self, client: Client, number: int) -> None:
-        """Once the forest has ended. A folder goes whole."""
-        if self.folder is None:
-            patiently(self._chunks(client, number).delete)
-        else:
-            shutil.rmtree(self.folder, ignore_errors=True)
-
-    def _chunks(self, client: Client, number: int) -> Any:
-        return client.map(f"{self.name}/trees/{number}")
-
-
-def _write(folder: str, value: object) -> str:
-    if not os.path.isdir(folder):
-        raise FileNotFoundError(f"the forest's folder {folder} is gone, or this worker is on another machine")
-    with tempfile.NamedTemporaryFile(dir=folder, delete=False) as file:
-        pickle.dump(value, file, pickle.HIGHEST_PROTOCOL)
-    return file.name
-
-
-def _read(path: str) -> Any:
-    with open(path, "rb") as file:
-        return pickle.load(file)
-
-
-def _itself(value: T) -> T:
-    return value

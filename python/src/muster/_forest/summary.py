@@ -9,35 +9,40 @@ from typing import NamedTuple
 
 import numpy
 
-from .rows import Array, Rows, power_of_two_above
+from .rows import MOST_COPIES, Array, Rows, power_of_two_above
+
+_MOST_TINY_CELLS = 1 << 20
 
 
 class Summary(NamedTuple):
     row_count: int
     feature_count: int
-    copy_count: int
+    #: Whether all weights are whole, and few enough to draw a row as that many.
+    has_counts: bool
     total_weight: float
     #: The least weight of the rows that have any.
     lightest_weight: float
-    has_gaps: bool
+    #: Likewise of those rows.
     lowest_target: float
     highest_target: float
+    has_gaps: bool
     #: How many of the rows that have any weight each stratum holds.
     strata: Counter[int]
 
     @staticmethod
     def of(rows: Rows) -> Summary:
         weights = rows.weights_or_ones()
-        strata, counts = numpy.unique(strata_of(rows.targets)[weights > 0], return_counts=True)
+        targets = rows.targets[weights > 0]
+        strata, counts = numpy.unique(strata_of(targets), return_counts=True)
         return Summary(
             len(rows.targets),
             rows.features.shape[1],
-            int(rows.copies().sum()),
+            bool((rows.copies(MOST_COPIES) == weights).all()),
             float(weights.sum()),
             float(weights.min(initial=numpy.inf, where=weights > 0)),
+            float(targets.min()) if len(targets) else math.inf,
+            float(targets.max()) if len(targets) else -math.inf,
             bool(numpy.isnan(rows.features.min())),
-            rows.targets.min(),
-            rows.targets.max(),
             Counter(dict(zip(strata.tolist(), counts.tolist()))),
         )
 
@@ -46,12 +51,12 @@ class Summary(NamedTuple):
         return Summary(
             sum(part.row_count for part in parts),
             parts[0].feature_count,
-            sum(part.copy_count for part in parts),
+            all(part.has_counts for part in parts),
             math.fsum(part.total_weight for part in parts),
             min(part.lightest_weight for part in parts),
-            any(part.has_gaps for part in parts),
             min(part.lowest_target for part in parts),
             max(part.highest_target for part in parts),
+            any(part.has_gaps for part in parts),
             sum((part.strata for part in parts), Counter()),
         )
 
@@ -59,9 +64,21 @@ class Summary(NamedTuple):
     def weighted_count(self) -> int:
         return sum(self.strata.values())
 
+    @property
+    def is_tiny(self) -> bool:
+        """Whether one task takes all its rows."""
+        return self.row_count * self.feature_count <= _MOST_TINY_CELLS
+
+    @property
+    def most_copies(self) -> int:
+        return MOST_COPIES if self.has_counts and self.total_weight > self.weighted_count else 1
+
     def usual_weight(self) -> float:
-        """At most 1, so that a whole weight means the same as repeating its row."""
-        return min(1.0, power_of_two_above(self.total_weight / self.weighted_count) / 2)
+        return 1.0 if self.has_counts else power_of_two_above(self.total_weight / self.weighted_count) / 2
+
+    def rounded(self) -> Summary:
+        """The total weight's last bits depend on how the rows are cut, and would choose a scale at a power of two."""
+        return self._replace(total_weight=float(f"{self.total_weight:.12g}"))
 
     def renumbered(self, class_numbers: Array) -> Summary:
         strata: Counter[int] = Counter()

@@ -33,11 +33,11 @@ class Survey(NamedTuple):
     negated_highest: Array
 
     @staticmethod
-    def of(rows: Rows, tickets: Array, table: Summary, extremes: int = EXTREMES) -> Survey:
+    def of(rows: Rows, tickets: Array, table: Summary) -> Survey:
         """Of some of the table's rows. The sample has those whose tickets hash to less than their chances."""
         chances = _chances(rows, table)
         chosen = numpy.flatnonzero(scramble(scramble(tickets)) >> 11 < chances * 2.0**53)
-        extremes = min(extremes, len(chances) + 1)  # An infinity at the end shows that no row is left out.
+        extremes = min(EXTREMES, len(chances))
         lowest = negated_highest = numpy.full((table.feature_count, extremes), numpy.inf, numpy.float32)
         for start in range(0, len(chances), ROWS_AT_ONCE):
             part = slice(start, start + ROWS_AT_ONCE)
@@ -48,30 +48,11 @@ class Survey(NamedTuple):
     @staticmethod
     def together(parts: Iterable[Survey]) -> Survey:
         """The sample gets an order by its contents, so sums over it always round alike, and equal rows are adjacent."""
-        samples, all_chances = [], []
-        ends: list[_Ends] = []
-        for part in parts:
-            samples.append(part.sample)
-            all_chances.append(part.chances)
-            own = [_Ends(end, end[:, -1:]) for end in (part.lowest, part.negated_highest)]
-            ends = list(map(_Ends.merge, ends, own)) or own
+        samples, all_chances, lowest, negated_highest = zip(*parts)
         sample, chances = joined(samples), numpy.concatenate(all_chances)
         order = numpy.lexsort([sample.weights_or_ones(), Lots.hashes_of(sample)])
-        return Survey(part_of(sample, order), chances[order], *map(_Ends.without_holes, ends))
-
-
-class _Ends(NamedTuple):
-    """Several parts' extremes at one end. In sorted files, those of most parts lie far inside the table."""
-
-    values: Array
-    #: For each feature. Beyond it, some part has rows that it did not send.
-    complete_to: Array
-
-    def merge(self, other: _Ends) -> _Ends:
-        return _Ends(_least(EXTREMES, self.values, other.values), numpy.minimum(self.complete_to, other.complete_to))
-
-    def without_holes(self) -> Array:
-        return numpy.sort(numpy.where(self.values <= self.complete_to, self.values, numpy.inf))
+        ends = (numpy.sort(numpy.hstack(end))[:, :EXTREMES].copy() for end in (lowest, negated_highest))
+        return Survey(part_of(sample, order), chances[order], *ends)
 
 
 def _chances(rows: Rows, table: Summary) -> Array:

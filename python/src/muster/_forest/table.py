@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy
@@ -11,9 +11,11 @@ from .binning import Binned, Binning
 from .loops.layout import LEFT_CHILD
 from .recipe import Recipe
 from .rows import Array, Lots
+from .shelf import Parcel
+from .staff import Desk
 
-#: Of a worker's 2 GB.
-_TABLE_BYTES = 3 << 29
+#: Of a worker's memory.
+_TABLE_SHARE = 3 / 4
 #: Beside its bins, a row has its ticket and amounts, and its share of a growing tree and of the loop's room.
 _OTHER_BYTES_OF_A_ROW = 160
 #: The bins of a node's rows that are read in one go, if the tree has drawn fewer rows than this.
@@ -22,9 +24,9 @@ _FEWEST_GATHERED = 1 << 16
 _COLUMNS_OF_A_READING = 4
 
 
-def has_room_twice(row_count: int, row_bytes: int) -> bool:
+def has_room_twice(row_count: int, row_bytes: int, memory: int) -> bool:
     """The second time is for the copy by columns, which a table does without if its wide columns need the room."""
-    return row_count * (2 * row_bytes + _OTHER_BYTES_OF_A_ROW) <= _TABLE_BYTES
+    return row_count * (2 * row_bytes + _OTHER_BYTES_OF_A_ROW) <= _TABLE_SHARE * memory
 
 
 class Tree(NamedTuple):
@@ -44,15 +46,24 @@ class Tree(NamedTuple):
         cells.add_up_parents(self.splits[:, LEFT_CHILD].copy(), sums)
         return sums
 
+    def predict(self, binning: Binning, bins: Array, rows: Array) -> Array:
+        """For the rows with those numbers."""
+        from .loops.cells import find_leaves
+
+        leaves = numpy.empty(len(rows), numpy.int64)
+        find_leaves(bins, rows, numpy.column_stack([binning.offsets, binning.gaps]), self.splits.copy(), leaves)
+        predictions: Array = binning.describe(self.sums)[1][leaves]
+        return predictions
+
 
 class Table:
     """Threads may grow trees on it side by side."""
 
-    def __init__(self, recipe: Recipe, binning: Binning, row_count: int, parts: Iterable[Binned]) -> None:
+    def __init__(self, recipe: Recipe, binning: Binning, row_count: int, parts: Iterable[Binned], memory: int) -> None:
         from .loops import cells, depth_first
 
         self._recipe, self._rule = recipe, binning.rule
-        has_copy = has_room_twice(row_count, binning.row_bytes)
+        has_copy = has_room_twice(row_count, binning.row_bytes, memory)
         by_row = numpy.empty((row_count, binning.row_bytes), numpy.uint8)
         by_column = numpy.empty((binning.row_bytes, row_count * has_copy), numpy.uint8)
         first, others = 0, []
@@ -60,13 +71,11 @@ class Table:
             end = first + len(part.bins)
             by_row[first:end] = part.bins
             cells.transpose(by_row, first, end if has_copy else first, by_column)
-            others.append((*part.lots, part.classes, part.amounts))
+            others.append((part.lots, part.classes, part.amounts))
             first = end
         assert first == row_count
-        tickets, copies, chances, classes, amounts = zip(*others)
-        self._classes = numpy.concatenate(classes)
-        all_chances = None if chances[0] is None else numpy.concatenate(chances)
-        self._lots = Lots(numpy.concatenate(tickets), numpy.concatenate(copies), all_chances)
+        lots, classes, amounts = zip(*others)
+        self._lots, self._classes = Lots.together(lots), numpy.concatenate(classes)
         self._cells = depth_first.Cells(
             by_row.ravel(),
             by_column.ravel(),
@@ -123,3 +132,10 @@ class Table:
             tried=numpy.empty(table.tries, numpy.int64),
             last_tried_by=numpy.full(len(table.gaps), -1),
         )
+
+
+def grow_tree(desk: Desk, terms: tuple[Recipe, Binning, int, Sequence[Parcel]], seed: int) -> Tree:
+    """A task. The terms end with the table's number of rows, and its parts."""
+    recipe, binning, row_count, parts = terms
+    table = desk.only("table", lambda: Table(recipe, binning, row_count, desk.shelf.get_all(parts), desk.memory))
+    return table.grow(seed)

@@ -17,8 +17,7 @@ from sklearn.utils import check_random_state, check_scalar
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import _check_sample_weight, check_is_fitted, validate_data
 
-from .._forest.binning import LARGEST_TARGET
-from .._forest.crew import Crew
+from .._forest.binning import LARGEST_TARGET, LARGEST_TOTAL_WEIGHT
 from .._forest.edges import MOST_BINS
 from .._forest.recipe import Recipe
 from .._forest.rows import Array, Rows
@@ -121,22 +120,28 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             raise ValueError("an out-of-bag score needs bootstrap=True")
 
     def _fit(self, X: Any, y: Any, sample_weight: Any) -> None:
-        summary, data = (self._read if isinstance(y, str) else self._validate)(X, y, sample_weight)
-        # Its last bits depend on how the rows are cut into files, and would choose a scale if it is a power of two.
-        summary = summary._replace(total_weight=float(f"{summary.total_weight:.12g}"))
-        if not summary.total_weight:
-            raise ValueError("all sample weights are zero")
-        if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:
-            raise ValueError(f"the target {largest:g} is too large for squared errors: the limit is {LARGEST_TARGET:g}")
-        growth = growth_for(summary) if self.growth == "auto" else self.growth
-        _log.info("growing a forest by %s, on %d rows of %d features", growth, summary.row_count, summary.feature_count)
-        names = getattr(self, "feature_names_in_", range(summary.feature_count))
-        training = Training(Crew(self.run), self._recipe(summary, growth), growth, summary, data)
-        self.estimators_, self.growth_ = training.grow(names), training.growth
-        if self.oob_score:
-            self._score_out_of_bag(*training.out_of_bag(self.estimators_))
+        seeds = tuple(check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators).tolist())
+        parameters = {
+            **self.get_params(deep=False),
+            "run": None,
+            "random_state": None,
+            "oob_score": bool(self.oob_score),
+        }
+        with Training(self.run, seeds, (is_classifier(self), parameters)) as training:
+            if isinstance(y, str):
+                summary = self._read(training, X, y, sample_weight)
+            else:
+                summary = training.hold(self._validate(X, y, sample_weight))
+            _check_sizes(summary)
+            self.growth_ = growth = growth_for(summary) if self.growth == "auto" else self.growth
+            rows, features = summary.row_count, summary.feature_count
+            _log.info("growing a forest by %s, on %d rows of %d features", growth, rows, features)
+            recipe, names = self._recipe(seeds, summary, growth), getattr(self, "feature_names_in_", range(features))
+            self.estimators_ = training.grow(recipe, growth, names, bool(self.oob_score))
+            if self.oob_score:
+                self._score_out_of_bag(*training.out_of_bag(self.estimators_))
 
-    def _validate(self, X: Any, y: Any, sample_weight: Any) -> tuple[Summary, Any]:
+    def _validate(self, X: Any, y: Any, sample_weight: Any) -> Rows:
         X, y = validate_data(
             self, _frames.for_training(X), y, dtype=numpy.float32, order="C", ensure_all_finite="allow-nan"
         )
@@ -148,25 +153,28 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             y = numpy.asarray_chkfinite(y, numpy.float64)
         if sample_weight is not None:
             sample_weight = _check_sample_weight(sample_weight, X, dtype=numpy.float64, ensure_non_negative=True)
-        rows = Rows(X, y, sample_weight)
-        return Summary.of(rows), rows
+        return Rows(X, y, sample_weight)
 
-    def _read(self, urls: Any, label: str, weight: Any) -> tuple[Summary, Any]:
-        from .._forest.columns import Columns
-        from .._forest.files import Files
+    def _read(self, training: Training, source: Any, label: str, weight: Any) -> Summary:
+        from .._forest.files import piece_bytes_for
+        from .._lake import open_table
 
-        urls = [urls] if isinstance(urls, (str, os.PathLike)) else urls
-        if not isinstance(urls, (list, tuple)) or not urls or not isinstance(weight, (str, type(None))):
-            raise ValueError("if y names a column, X must list one or more files, and sample_weight may name a column")
-        files = Files(Crew(self.run), list(map(os.fspath, urls)), Columns(label, weight, is_classifier(self)))
-        self.feature_names_in_, self.n_features_in_ = numpy.array(files.features, object), len(files.features)
-        if files.classes is not None:
-            self.classes_, self.n_classes_ = files.classes, len(files.classes)
-        return files.summary, files.shards
+        if not isinstance(source, (str, os.PathLike, list, tuple)) or not isinstance(weight, (str, type(None))):
+            raise ValueError("if y names a column, X must name one or more files, and sample_weight may name a column")
+        piece_bytes = piece_bytes_for(training.memory)
+        table, pieces = open_table(source, label, weight, has_classes=is_classifier(self), piece_bytes=piece_bytes)
+        if table.categories:
+            raise ValueError(f"the columns {list(table.categories)} must hold numbers")
+        census = training.read(table, pieces, may_be_levels=self.growth != "trees")
+        self.feature_names_in_, self.n_features_in_ = numpy.array(table.features, object), len(table.features)
+        if census.classes is not None:
+            self.classes_, self.n_classes_ = census.classes, len(census.classes)
+        return census.summary
 
-    def _recipe(self, summary: Summary, growth: str) -> Recipe:
-        # Levels count each copy of a heavy row against the limits on samples.
-        rows = max(summary.row_count, summary.copy_count) if growth == "levels" else summary.row_count
+    def _recipe(self, seeds: tuple[int, ...], summary: Summary, growth: str) -> Recipe:
+        # Levels count each copy of a row against the limits on samples.
+        has_copies = growth == "levels" and summary.has_counts
+        rows = max(summary.row_count, summary.total_weight) if has_copies else summary.row_count
 
         def of_rows(limit: float) -> int:
             return int(limit) if isinstance(limit, Integral) else math.ceil(limit * rows)
@@ -177,7 +185,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         elif not isinstance(tried, Integral):
             tried *= features
         return Recipe(
-            tuple(check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators).tolist()),
+            seeds,
             self.n_classes_ if is_classifier(self) else 0,
             bool(self.bootstrap),
             self.max_depth,
@@ -186,6 +194,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             of_rows(self.min_samples_leaf),
             self.max_bins,
             summary.usual_weight() if self.bootstrap else 0.0,
+            summary.most_copies,
         )
 
     def _score_out_of_bag(self, predictions: Array, targets: Array) -> None:
@@ -198,6 +207,15 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             self.oob_prediction_, guesses, score = predictions[:, 0], predictions[:, 0], metrics.r2_score
         score = self.oob_score if callable(self.oob_score) else score
         self.oob_score_ = score(targets[known], guesses[known]) if known.any() else math.nan
+
+
+def _check_sizes(summary: Summary) -> None:
+    if not summary.total_weight:
+        raise ValueError("all sample weights are zero")
+    if not 1 / LARGEST_TOTAL_WEIGHT < summary.total_weight < LARGEST_TOTAL_WEIGHT:
+        raise ValueError(f"the sample weights add up to {summary.total_weight:g}: scale them to be nearer to 1")
+    if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:
+        raise ValueError(f"the target {largest:g} is too large for squared errors: the limit is {LARGEST_TARGET:g}")
 
 
 class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]

@@ -8,7 +8,7 @@ from typing import Any
 import numpy
 from sklearn.utils import _safe_indexing
 
-from .._forest.indexes import are_row_numbers, is_index, may_be_index, warn_of_row_numbers
+from .._lake.indexes import are_row_numbers, is_index, may_be_index, warn_of_row_numbers
 
 
 def for_training(X: Any) -> Any:

@@ -4,29 +4,35 @@ from __future__ import annotations
 
 import logging
 import math
+import tempfile
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack
 from functools import partial
 from itertools import chain
-from typing import TYPE_CHECKING, Any, Callable
+from typing import TYPE_CHECKING, Any
 
 import numpy
 
 from .._forest.binning import Binning
 from .._forest.crew import Crew, import_module
-from .._forest.depth_first import DepthFirst
 from .._forest.edges import Edges
-from .._forest.out_of_bag import out_of_bag, out_of_bag_in_file
-from .._forest.parts import survey_here
+from .._forest.front import Front, Part
+from .._forest.job import Job
+from .._forest.out_of_bag import Forest, out_of_bag, out_of_bag_in_parts
 from .._forest.recipe import Recipe
-from .._forest.rows import Array, Lots, Rows, joined
+from .._forest.rows import THREADS, Array, Lots, Rows, joined
+from .._forest.shelf import FolderShelf, Parcel, Shelf
+from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
 from .._forest.summary import Summary
-from .._forest.survey import Survey
-from .._forest.table import has_room_twice
+from .._forest.table import grow_tree, has_room_twice
+from .._forest.warming import load_growing_loops, start_loading_survey_loops
+from .._run.run import Run
 from . import _trees
 
 if TYPE_CHECKING:
-    from .._forest.files import File
+    from .._forest.files import Census
+    from .._lake import Piece, Table
 
 _log = logging.getLogger("muster")
 
@@ -38,59 +44,85 @@ _CELLS_PER_CALL = 2_000_000
 _MOST_CELLS_FOR_THREAD = 200_000_000
 #: How many bins a core looks at in the time of one exact value.
 _BINS_FOR_A_CELL = 10
+#: On the shelf: of a row beside its bins, and of a leaf of a regression's tree with its parent.
+_OTHER_BYTES_OF_A_ROW, _BYTES_OF_A_LEAF = 13, 80
 
 
 def growth_for(summary: Summary) -> str:
     return "levels" if summary.row_count * summary.feature_count > _MOST_CELLS_FOR_TREES else "trees"
 
 
-class Training:
-    def __init__(self, crew: Crew, recipe: Recipe, growth: str, summary: Summary, data: Rows | list[File]) -> None:
-        self._crew = crew
-        self._recipe = recipe
-        self._summary = summary
-        self.growth = growth
-        if isinstance(data, list) and self.growth == "trees":
-            data = joined([file.rows() for file in data])
-        self._files = data if isinstance(data, list) else []
-        self._held = None if isinstance(data, list) else data
-        #: Of the rows in files, if they were numbered in the whole table.
-        self._tickets: Array | None = None
+class Training(ExitStack):
+    """In its `with` block, give it a table by `hold` or `read`, and then have it `grow`."""
 
-    def grow(self, names: Sequence[object]) -> list[Any]:
+    def __init__(self, run: Run | None, seeds: Sequence[int], parameters: object) -> None:
+        """`parameters` must have all else that decides the forest, besides its table."""
+        super().__init__()
+        self._run, self._crew, self._trees, self._parameters = run, Crew(run), len(seeds), (seeds, parameters)
+        self.memory = USUAL_MEMORY if run is None else run.worker_memory
+        self._held: Rows | None = None
+
+    def hold(self, rows: Rows) -> Summary:
+        self._held, self._summary = rows, Summary.of(rows).rounded()
+        return self._summary
+
+    def read(self, table: Table, pieces: Sequence[Piece], may_be_levels: bool) -> Census:
+        from .._forest.files import Census
+
+        if may_be_levels:
+            start_loading_survey_loops()
+        self._staff = self._staff_for((table, list(map(str, pieces))))
+        self._census = Census(self._staff, table, pieces, self._trees * may_be_levels)
+        self._summary = self._census.summary
+        return self._census
+
+    def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
         """`names` are those of the features."""
-        from tqdm.auto import tqdm
-
-        trees = []
-        with tqdm(total=len(self._recipe.seeds), unit="tree", disable=None, leave=False) as bar:
-            by_levels = partial(self._by_levels, names, lambda depth: bar.set_postfix(level=depth))
-            for tree in by_levels() if self.growth == "levels" else self._whole():
-                trees.append(tree)
-                bar.update()
+        self._recipe, self._growth = recipe, growth
+        trees = self._by_levels(names, with_out_of_bag) if growth == "levels" else self._with_progress(self._whole())
         _log.debug("grew the trees")
         return trees
 
-    def out_of_bag(self, trees: list[Any]) -> tuple[Array, Array]:
+    def out_of_bag(self, trees: Sequence[Any]) -> tuple[Array, Array]:
         """The rows' predictions, and their targets."""
-        rows, least_weight = self._held, self._recipe.least_weight
-        if rows is not None:
-            predicting = [(tree.random_state, partial(_trees.predict, tree)) for tree in trees]
-            return out_of_bag(predicting, self._recipe.classes or 1, rows, Lots.of(rows, least_weight)), rows.targets
-        ends = numpy.cumsum([file.row_count for file in self._files])
-        tickets = [None] * len(ends) if self._tickets is None else numpy.split(self._tickets, ends[:-1])
-        forest, shards = (least_weight, list(map(_trees.plain, trees))), list(zip(self._files, tickets))
-        predictions, targets = zip(*self._crew.map_in_bundles(out_of_bag_in_file, forest, shards))
-        return numpy.concatenate(predictions), numpy.concatenate(targets)
+        if self._growth == "levels":
+            return out_of_bag_in_parts(self._staff, self._front.digest, self._forest, self._parts)
+        assert self._held is not None
+        features = numpy.ascontiguousarray(self._held.features)
+        predicting = [(tree.random_state, partial(_trees.predict, tree, features)) for tree in trees]
+        return out_of_bag(predicting, self._recipe.classes or 1, Lots.of(self._held, self._recipe)), self._held.targets
+
+    def _staff_for(self, table: object) -> Staff:
+        return Here(THREADS) if self._run is None else self.enter_context(Job(self._run, (self._parameters, table)))
+
+    def _on_local_cores(self) -> Here:
+        """For brief work. Without a run it takes one core, as scikit-learn's would."""
+        if self._run is None:
+            return Here(1, self._staff.shelf if self._held is None else None)
+        return Here(self._crew.local_cores, memory=self.memory, check=self._run.executor._require_open)
+
+    def _with_progress(self, trees: Iterable[Any]) -> list[Any]:
+        from tqdm.auto import tqdm
+
+        found = []
+        with tqdm(total=self._trees, unit="tree", disable=None, leave=False) as bar:
+            for tree in trees:
+                found.append(tree)
+                bar.update()
+        return found
 
     def _whole(self) -> Iterator[Any]:
-        assert self._held is not None
+        if self._held is None:
+            self.close()  # Its workers are needed for the trees.
+            desk = self._staff.desk if isinstance(self._staff, Here) else Desk(Shelf(), 0)
+            self._held = joined(list(filter(None, (own.rows(desk, is_last_use=True) for own in self._census.bundles))))
         seeds = self._recipe.seeds
         if self._cells_looked_at() <= _MOST_CELLS_FOR_THREAD * self._crew.local_cores:
-            job = self._recipe, self._held, Lots.of(self._held, self._recipe.least_weight)
-            grown = self._crew.map_on_threads(_trees.grow_whole, job, ([seed] for seed in seeds))
+            job = self._recipe, self._held, Lots.of(self._held, self._recipe)
+            grown = self._on_local_cores().parcels(Stage("", _grow_whole, job, [[seed] for seed in seeds]))
         else:
             self._crew.prepare(len(seeds), import_module, _trees.__name__)
-            job = self._recipe, self._held, Lots.of(self._held, self._recipe.least_weight)
+            job = self._recipe, self._held, Lots.of(self._held, self._recipe)
             grown = self._crew.map(_trees.grow_whole, job, self._batches(seeds))
         return chain.from_iterable(grown)
 
@@ -107,45 +139,81 @@ class Training:
             yield seeds[:size]
             seeds = seeds[size:]
 
-    def _by_levels(self, names: Sequence[object], on_pass: Callable[[int], object]) -> Iterator[Any]:
-        fits_a_worker = has_room_twice(self._summary.row_count, self._summary.feature_count)
-        binning_for = partial(self._choose_binning, names, fits_a_worker)
-        for grown in self._depth_first(binning_for) if fits_a_worker else self._in_shards(binning_for, on_pass):
-            yield _trees.from_bins(grown, self._recipe, self._binning, self._sample)
+    def _by_levels(self, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
+        recipe, features = self._recipe, self._summary.feature_count
+        _trees.stump(recipe, 0, features, numpy.zeros(recipe.classes or 1))  # Fails now if scikit-learn's do not fit.
+        fits_a_worker = has_room_twice(self._summary.row_count, features, self.memory)
+        surveyors, binners = self._prepare_front(fits_a_worker)
+        binning, mean = self._choose_binning(surveyors, names, fits_a_worker)
+        self._parts = self._front.parts(binners, binning, with_out_of_bag)
+        _log.debug("binned")
+        parcels: list[Parcel] = []
 
-    def _choose_binning(self, names: Sequence[object], fits_a_worker: bool, survey: Survey) -> Binning:
+        def fetched() -> Iterator[Any]:
+            for parcel in (self._depth_first if fits_a_worker else self._in_shards)(binning, self._parts):
+                parcels.append(parcel)
+                yield self._staff.shelf.get(parcel)
+
+        grown, self._forest = self._with_progress(fetched()), Forest(binning, parcels, mean)
+        return _trees.LazyTrees.of(grown, partial(_trees.from_bins, recipe, binning, features, mean))
+
+    def _prepare_front(self, fits_a_worker: bool) -> tuple[Staff, Staff]:
+        """Says who surveys and who bins. Those who grow the trees become the staff."""
+        if self._held is None:
+            self._front = Front(self._summary, self._census.digest, self._census.bundles, self._trees)
+            surveyors = binners = self._staff
+            if isinstance(self._staff, Here):
+                if not fits_a_worker:
+                    self._staff.desk.shelf = FolderShelf(self.enter_context(tempfile.TemporaryDirectory()))
+                self._staff = self._on_local_cores()
+        else:
+            most_cells = _BINS_FOR_A_CELL * _MOST_CELLS_FOR_THREAD * self._crew.local_cores
+            is_here = self._run is None or (fits_a_worker and self._cells_looked_at() <= most_cells)
+            self._front = Front.of(self._held, self._summary, needs_digest=not is_here)
+            self._staff = self._on_local_cores() if is_here else self._staff_for(self._front.digest)
+            list(self._staff.parcels(Stage("start", grow_tree, None, (), self._trees, then=load_growing_loops)))
+            surveyors, binners = (Here(THREADS, shelf, self.memory) for shelf in (None, self._staff.shelf))
+        if isinstance(self._staff, Job):
+            self._staff.require_room(self._least_bytes_on_shelf())
+        return surveyors, binners
+
+    def _least_bytes_on_shelf(self) -> int:
+        """A classifier's trees may be small, however many the rows."""
+        recipe, table = self._recipe, self._summary
+        leaves = min(table.row_count // (2 * recipe.min_samples_leaf), 1 << min(recipe.max_depth or 40, 40))
+        trees = 0 if recipe.classes else self._trees * leaves * _BYTES_OF_A_LEAF // 2
+        return table.row_count * (table.feature_count + _OTHER_BYTES_OF_A_ROW) + trees
+
+    def _choose_binning(self, staff: Staff, names: Sequence[object], fits_a_worker: bool) -> tuple[Binning, Array]:
+        """And the sample's mean. If a tree draws no row, they are so few that the sample has them all."""
+        recipe, survey = self._recipe, self._front.survey(staff, self._recipe)
         _log.debug("surveyed")
-        edges = Edges.of(survey, self._recipe.classes, self._recipe.max_bins, may_be_wide=fits_a_worker)
+        edges = Edges.of(survey, recipe.classes, recipe.max_bins, may_be_wide=fits_a_worker)
         if edges.too_coarse:
             warnings.warn(
                 f"the features {[names[k] for k in edges.too_coarse]} have more meaningful values than levels can keep"
                 " apart: replace each code by a statistic of its target, or use growth='trees'",
                 stacklevel=2,
             )
-        self._sample = survey.sample
-        self._binning = Binning(self._recipe, self._summary, edges, survey.sample.weights is not None)
+        targets, weights = survey.sample.targets, survey.sample.weights_or_ones()
+        shares = weights / weights.sum()
+        mean = numpy.bincount(targets, shares, recipe.classes) if recipe.classes else numpy.array([targets @ shares])
         _log.debug("chose the edges")
-        return self._binning
+        return Binning(recipe, self._summary, edges, survey.sample.weights is not None), mean
 
-    def _depth_first(self, binning_for: Callable[[Survey], Binning]) -> Iterator[Any]:
-        growing = DepthFirst(self._crew, self._recipe, self._summary, binning_for)
-        if self._held is None:
-            yield from growing.grow_on_files(self._files)
-            self._tickets = growing.tickets
-        else:
-            most_cells = _BINS_FOR_A_CELL * _MOST_CELLS_FOR_THREAD * self._crew.local_cores
-            yield from growing.grow_on_rows(self._held, on_threads=self._cells_looked_at() <= most_cells)
+    def _depth_first(self, binning: Binning, parts: Sequence[Part]) -> Iterator[Parcel]:
+        terms = self._recipe, binning, self._summary.row_count, [part.binned for part in parts]
+        stage = Stage(f"trees-{self._front.digest}", grow_tree, terms, self._recipe.seeds, duplicates=True)
+        return self._staff.parcels(stage)
 
-    def _in_shards(self, binning_for: Callable[[Survey], Binning], on_pass: Callable[[int], object]) -> Iterator[Any]:
+    def _in_shards(self, binning: Binning, parts: Sequence[Part]) -> Iterator[Parcel]:
         from .._forest.levels import Levels
 
-        recipe, summary, rows = self._recipe, self._summary, self._held
-        if rows is None:
-            from .._forest.files import survey_of
+        self._staff.dismiss()
+        shelf = self._staff.place if isinstance(self._staff, Job) else self._staff.shelf
+        levels = Levels(self._crew, self._recipe, binning, self._front.digest)
+        return map(self._staff.shelf.put, levels.grow_on_parts(shelf, parts))
 
-            binning = binning_for(Survey.together(self._crew.map(survey_of, summary, self._files)))
-            shards = [partial(file.binned, binning) for file in self._files]
-            return Levels(self._crew, recipe, binning).grow(shards, on_pass)
-        lots = Lots.of(rows, recipe.least_weight)
-        binning = binning_for(survey_here(rows, lots.tickets, summary))
-        return Levels(self._crew, recipe, binning).grow_on_rows(rows, lots, on_pass)
+
+def _grow_whole(_desk: Desk, job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:
+    return _trees.grow_whole(job, seeds)

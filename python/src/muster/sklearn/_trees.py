@@ -2,22 +2,20 @@
 
 from __future__ import annotations
 
+import threading
+from collections import UserList
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any, Callable
 
 import numpy
 from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
 from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
 
 from .._forest.binning import Binning
-from .._forest.loops.layout import FEATURE, GAPS_GO_LEFT, LEFT_CHILD
-from .._forest.out_of_bag import PlainTree
 from .._forest.recipe import Recipe
-from .._forest.rows import Array, Lots, Rows
-
-if TYPE_CHECKING:
-    from .._forest.sapling import Sapling
-    from .._forest.table import Tree as BinnedTree
+from .._forest.rows import THREADS, Array, Lots, Rows
+from .._forest.table import Tree as BinnedTree
+from .._run.threads import map_on_threads
 
 
 def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:
@@ -32,12 +30,39 @@ def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any
     return trees
 
 
-def from_bins(grown: BinnedTree | Sapling, recipe: Recipe, binning: Binning, sample: Rows) -> Any:
+class LazyTrees(UserList[Any]):
+    """A list that makes its trees when it is first used, since they take four times the room of those on bins."""
+
+    @classmethod
+    def of(cls, grown: list[BinnedTree], convert: Callable[[BinnedTree], Any]) -> LazyTrees:
+        trees = cls.__new__(cls)
+        vars(trees).update(_grown=grown, _convert=convert, _converting=threading.Lock())
+        return trees
+
+    def __getattr__(self, name: str) -> Any:
+        own = vars(self)
+        if name != "data" or "_grown" not in own:
+            raise AttributeError(name)
+        with own["_converting"]:
+            if "data" not in own:
+                own["data"] = map_on_threads("muster-forest", THREADS, own["_convert"], own["_grown"])
+                own["_grown"].clear()
+        return own["data"]
+
+    def __copy__(self) -> Any:
+        return list(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, (self.data,)
+
+
+def from_bins(recipe: Recipe, binning: Binning, features: int, mean: Array, grown: BinnedTree) -> Any:
+    """`mean` is what a tree predicts that has drawn no row."""
+    if not len(grown.leaves):
+        return stump(recipe, grown.seed, features, mean)
     columns, last_left_bins, gaps_go_left, left_children = grown.splits.T
     is_leaf, sums = columns < 0, grown.sums
     weights, predictions, impurities = binning.describe(sums)
-    if not weights[0]:  # It has drawn no row, so there are so few that the sample has them all.
-        return _stump(recipe, grown.seed, sample)
     nodes = numpy.zeros(len(columns), NODE_DTYPE)
     nodes["left_child"] = numpy.where(is_leaf, TREE_LEAF, left_children)
     nodes["right_child"] = numpy.where(is_leaf, TREE_LEAF, left_children + 1)
@@ -46,28 +71,18 @@ def from_bins(grown: BinnedTree | Sapling, recipe: Recipe, binning: Binning, sam
     nodes["missing_go_to_left"] = gaps_go_left > 0
     nodes["impurity"], nodes["weighted_n_node_samples"] = impurities, weights
     nodes["n_node_samples"] = sums[:, -1] if binning.rule.counts_draws else numpy.ceil(weights.clip(max=2**62))
-    return _fitted(recipe, grown.seed, sample.features.shape[1], grown.depth, nodes, predictions)
+    return _fitted(recipe, grown.seed, features, grown.depth, nodes, predictions)
 
 
-def predict(tree: Any, features: Array) -> Array:
-    predictions: Array = tree.tree_.value[tree.tree_.apply(features), 0]
+def predict(tree: Any, features: Array, rows: Array) -> Array:
+    predictions: Array = tree.tree_.value[tree.tree_.apply(features[rows]), 0]
     return predictions
 
 
-def plain(tree: Any) -> PlainTree:
-    """Of one that grew on bins."""
-    own = tree.tree_
-    splits = numpy.zeros((own.node_count, 4), numpy.int32)
-    splits[:, FEATURE], splits[:, GAPS_GO_LEFT] = own.feature, own.missing_go_to_left
-    splits[:, LEFT_CHILD] = own.children_left
-    return PlainTree(tree.random_state, splits, own.threshold.copy(), own.value[:, 0])
-
-
-def _stump(recipe: Recipe, seed: int, rows: Rows) -> Any:
+def stump(recipe: Recipe, seed: int, features: int, prediction: Array) -> Any:
     nodes = numpy.zeros(1, NODE_DTYPE)
     nodes["left_child"] = nodes["right_child"] = TREE_LEAF
-    targets = numpy.eye(recipe.classes)[rows.targets] if recipe.classes else rows.targets[:, None]
-    return _fitted(recipe, seed, rows.features.shape[1], 0, nodes, numpy.average(targets, 0, rows.weights)[None])
+    return _fitted(recipe, seed, features, 0, nodes, prediction[None])
 
 
 def _fitted(recipe: Recipe, seed: int, features: int, depth: int, nodes: Array, predictions: Array) -> Any:

@@ -9,7 +9,7 @@ from numba import int64, uint64
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from .compiling import compiled, inlined
-from .layout import FEATURE, GAP, GAPS_GO_LEFT, LEFT_CHILD, Array
+from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array
 
 _TILE = 64
 
@@ -60,11 +60,13 @@ def add_up_parents(left_children: Array, sums: Array) -> None:
 
 
 @compiled
-def find_leaves(values: Array, splits: Array, thresholds: Array, leaves: Array) -> None:
-    for row in range(len(values)):
-        node = uint64(0)
+def find_leaves(bins: Array, rows: Array, columns: Array, splits: Array, leaves: Array) -> None:
+    """Of the rows with those numbers. `columns` has each one's offset in a row, and its bin of gaps."""
+    for index in range(len(rows)):
+        row, node = bins[uint64(rows[index])], uint64(0)
         while splits[node, FEATURE] >= 0:
-            value = values[row, uint64(splits[node, FEATURE])]
-            goes_right = splits[node, GAPS_GO_LEFT] == 0 if math.isnan(value) else value > thresholds[node]
+            offset, gap = columns[uint64(splits[node, FEATURE]), 0], columns[uint64(splits[node, FEATURE]), 1]
+            own = int64(row[uint64(offset)]) | (int64(row[uint64(offset + 1)]) << 8 if gap > GAP else 0)
+            goes_right = splits[node, GAPS_GO_LEFT] == 0 if own == gap else own > splits[node, LAST_LEFT_BIN]
             node = uint64(splits[node, LEFT_CHILD] + goes_right)
-        leaves[row] = node
+        leaves[index] = node

@@ -14,21 +14,28 @@ from numba.extending import intrinsic
 
 F = TypeVar("F", bound=Callable[..., Any])
 
-#: Numba notices only a change to a loop's own file, and not one to the loops that it calls.
+#: Numba's own stamp misses a change to the loops that a loop calls, and may follow times that an image rounds.
 _SOURCES = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(Path(__file__).parent.glob("*.py"))))).hexdigest()
 #: Without Numba's runtime, passing an array counts no references.
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
 
-def _even_if_read_only(locator: type) -> type:
-    return type(locator.__name__, (locator,), {"ensure_cache_path": lambda _: None})
+def _stamped(locator: type, may_be_read_only: bool) -> type:
+    changes: dict[str, Any] = {"get_source_stamp": lambda _: _SOURCES}
+    if may_be_read_only:
+        changes["ensure_cache_path"] = lambda _: None
+    return type(locator.__name__, (locator,), changes)
 
 
 class _Folders(CompileResultCacheImpl):  # type: ignore[misc]
     """Numba's first choice is the user's folder, which may have been filled when an image was built."""
 
     _users, *_others = CompileResultCacheImpl._locator_classes
-    _locator_classes = (_even_if_read_only(_users), *_others, *map(_even_if_read_only, _others))
+    _locator_classes = (
+        _stamped(_users, True),
+        *(_stamped(locator, False) for locator in _others),
+        *(_stamped(locator, True) for locator in _others),
+    )
 
 
 class _Cache(FunctionCache):  # type: ignore[misc]
@@ -40,8 +47,9 @@ class _Cache(FunctionCache):  # type: ignore[misc]
     _impl_class = _Folders
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
+        """Numba would first load all that it needs to compile, which takes half a second. These loops call none."""
         try:
-            loaded = super().load_overload(sig, target_context)
+            loaded = self._load_overload(sig, target_context)
         except Exception:  # Unpickling damaged bytes can raise anything.
             with suppress(OSError):
                 self.flush()
@@ -52,9 +60,6 @@ class _Cache(FunctionCache):  # type: ignore[misc]
         with suppress(Exception):  # It reads the index first, which may be damaged and beyond repair.
             Path(self.cache_path).mkdir(parents=True, exist_ok=True)
             super().save_overload(sig, data)
-
-    def _index_key(self, sig: Any, codegen: Any) -> Any:
-        return super()._index_key(sig, codegen), _SOURCES
 
 
 def compiled(function: F) -> F:

@@ -21,6 +21,8 @@ STANDS_FOR, WEIGHT, INFLUENCE, IS_TRIAL, CHANNEL, AMOUNTS = range(6)
 CANDIDATES = 1024
 _TAIL_SHARE = 1 / 64
 _ROWS_AHEAD = 16
+#: Chance seldom puts so many trials on one value of a measurement.
+_TRIALS_OF_A_COMMON_VALUE = 5
 
 
 class Values(NamedTuple):
@@ -52,17 +54,17 @@ def make_keys(cells: Array, bits: Array, keys: Array) -> int:
 
 
 @compiled
-def tally(keys: Array, cells: Array, sample: Array, own: Values) -> tuple[int, int, bool]:
+def tally(keys: Array, cells: Array, sample: Array, own: Values) -> tuple[int, int, int, bool]:
     """The cells are the sample's, the lowest and as many highest.
 
-    Says how many distinct values they have, how many of those are in several trials, and whether all are whole.
+    Says how many distinct values they have, how many of those repeat and are common, and whether all are whole.
     """
     lows_end, inner_low, inner_high = (len(sample) + len(cells)) // 2, -math.inf, math.inf
     for place in range(len(sample), len(cells)):
         if math.isfinite(cells[place]):
             inner_low = max(inner_low, cells[place]) if place < lows_end else inner_low
             inner_high = inner_high if place < lows_end else min(inner_high, cells[place])
-    count = row_count = first_row = repeated = lows = highs = 0
+    count = row_count = first_row = repeated = common = lows = highs = 0
     below = weight = influence = stood_for = trials = 0.0
     are_whole = True
     own.starts[0] = own.below[0] = own.weights[0] = own.influences[0] = 0
@@ -87,11 +89,12 @@ def tally(keys: Array, cells: Array, sample: Array, own: Values) -> tuple[int, i
             rows, spacing = max(stood_for, max(lows, highs)), max(1.0, stood_for / max(1, row_count - first_row))
             own.values[uint64(count)], own.spacings[uint64(count)] = value, 0.0 if rows > spacing else spacing
             count, below, repeated = count + 1, below + rows, repeated + (trials > 1)
+            common += trials >= _TRIALS_OF_A_COMMON_VALUE
             own.starts[uint64(count)], own.below[uint64(count)] = row_count, below
             own.weights[uint64(count)], own.influences[uint64(count)] = weight, influence
             are_whole &= (value == numpy.floor(value)) & (abs(value) < 2**31)  # All larger floats are whole.
             first_row, lows, highs, stood_for, trials = row_count, 0, 0, 0.0, 0.0
-    return count, repeated, are_whole
+    return count, repeated, common, are_whole
 
 
 @compiled

@@ -3,6 +3,7 @@ package io.muster.node;
 import io.muster.node.relay.Role;
 import io.muster.node.replica.Exports;
 import io.muster.node.replica.Replicas;
+import io.muster.node.status.Pressure;
 import io.muster.node.status.UpgradeStep;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** The methods of the type that a node answers by itself, even while no group can serve. */
 record NodeMethods(Node node, Replicas groups) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMethods.class);
+    private static final int FEWEST_REPLICAS = 3;
 
     private static final Map<String, String> ONLY_FOR_OPERATORS = Map.of(
             "activity",
@@ -55,6 +57,7 @@ record NodeMethods(Node node, Replicas groups) {
         return switch (method) {
             case "status" -> Values.result(node.status().encode());
             case "map" -> Values.result(node.mapAsFound().encode());
+            case "room" -> Values.result(room());
             case "activity" -> Values.result(node.activity());
             case "backup-open" -> new Exports(groups).open(call.arguments());
             case "backup-fetch" -> new Exports(groups).fetch(call.arguments());
@@ -71,6 +74,13 @@ record NodeMethods(Node node, Replicas groups) {
             }
             default -> Status.NO_SUCH_METHOD.result("a node has no method " + method);
         };
+    }
+
+    /** How many more bytes the cluster would hold with the fewest replicas, if all its nodes were like this one. */
+    private long room() {
+        Pressure pressure = node.status().pressure();
+        long free = Math.max(0, pressure.stateLimitBytes() - pressure.stateBytes());
+        return free * Math.max(FEWEST_REPLICAS, node.mapAsFound().members().size()) / FEWEST_REPLICAS;
     }
 
     /** A node gives its highest version, unless it is of the previous release. */

@@ -1,0 +1,134 @@
+"""The front of a fit, for a table of any size: it is surveyed, and then binned into parts that wait on the shelf."""
+
+from __future__ import annotations
+
+import hashlib
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, Protocol
+
+import numpy
+
+from .._run.threads import map_on_threads
+from .binning import Binned, Binning
+from .recipe import Recipe
+from .rows import THREADS, Array, Lots, Rows, even_slices, part_of, tickets_at, tickets_for
+from .shelf import Parcel, Shelf
+from .staff import Desk, Staff, Stage
+from .summary import Summary
+from .survey import Survey
+from .warming import load_growing_loops
+
+#: A worker's memory over the cells of a part.
+_PARTS_TO_MEMORY = 512
+#: Of the slices in which rows in memory are surveyed and binned.
+_FEWEST_HELD_CELLS, _MOST_HELD_CELLS = 1 << 20, 1 << 24
+
+
+class Bundle(Protocol):
+    """Neighbouring rows, perhaps none. A tiny table is one bundle."""
+
+    @property
+    def first_row(self) -> int: ...
+
+    def rows(self, desk: Desk, is_last_use: bool = False) -> Rows | None: ...
+
+
+class HeldBundle(NamedTuple):
+    first_row: int
+    held: Rows
+
+    def rows(self, desk: Desk, is_last_use: bool = False) -> Rows:
+        return self.held
+
+
+class Part(NamedTuple):
+    """A slice of the binned table."""
+
+    first_row: int
+    row_count: int
+    binned: Parcel
+    #: Only if they were asked for.
+    targets: Parcel
+
+
+class Front(NamedTuple):
+    summary: Summary
+    #: It pins the table's contents.
+    digest: str
+    bundles: Sequence[Bundle]
+    #: How many workers the later stages can use.
+    seats: int = 0
+
+    @staticmethod
+    def of(rows: Rows, summary: Summary, needs_digest: bool) -> Front:
+        cells = rows.features.size
+        count = max(math.ceil(cells / _MOST_HELD_CELLS), min(THREADS, cells // _FEWEST_HELD_CELLS))
+        slices = even_slices(summary.row_count, 1 if summary.is_tiny else min(count, summary.row_count))
+        bundles = [HeldBundle(own.start, part_of(rows, own)) for own in slices]
+        digests = map_on_threads("muster-forest", THREADS, lambda own: own.held.digest(), bundles * needs_digest)
+        return Front(summary, hashlib.sha256(b"".join(digests)).hexdigest()[:24], bundles)
+
+    def survey(self, staff: Staff, recipe: Recipe) -> Survey:
+        stage = Stage(
+            self._name("survey"), _survey, (self.summary, recipe), self.bundles, self.seats, then=load_growing_loops
+        )
+        survey: Survey | None = staff.merged(stage, _together)
+        assert survey is not None
+        return survey
+
+    def parts(self, staff: Staff, binning: Binning, with_targets: bool) -> list[Part]:
+        terms = self.summary, binning, with_targets
+        return [
+            part
+            for own in staff.results(Stage(self._name("bin"), _bin, terms, self.bundles, self.seats))
+            for part in own
+        ]
+
+    def _name(self, stage: str) -> str:
+        cuts = numpy.array([bundle.first_row for bundle in self.bundles])
+        return f"{stage}-{self.digest}-{hashlib.sha256(cuts.data).hexdigest()[:8]}"
+
+
+def rows_between(shelf: Shelf, parts: Sequence[Part], rows: slice) -> Iterator[Binned]:
+    """Reads only the parts that hold any of them."""
+    parts = [part for part in parts if rows.start < part.first_row + part.row_count and part.first_row < rows.stop]
+    for part, binned in zip(parts, shelf.get_all([part.binned for part in parts])):
+        yield binned.part(slice(max(0, rows.start - part.first_row), rows.stop - part.first_row))
+
+
+def _tickets_of(rows: Rows, first_row: int, table: Summary, recipe: Recipe) -> Array:
+    """A ticket comes from the row's place in the table, which no cut changes and no equal row shares.
+
+    A tiny table's come from its contents, so that there a whole weight gives just the model of repeating its row.
+    """
+    if table.is_tiny:
+        return tickets_for(Lots.hashes_of(rows), rows.copies(recipe.most_copies))
+    return tickets_at(first_row, len(rows.targets))
+
+
+def _survey(desk: Desk, terms: tuple[Summary, Recipe], bundle: Bundle) -> Survey | None:
+    (table, recipe), rows = terms, bundle.rows(desk)
+    return rows and Survey.of(rows, _tickets_of(rows, bundle.first_row, table, recipe), table)
+
+
+def _together(surveys: Iterator[Survey | None]) -> Survey | None:
+    found = list(filter(None, surveys))
+    return Survey.together(found) if found else None
+
+
+def _bin(desk: Desk, terms: tuple[Summary, Binning, bool], bundle: Bundle) -> list[Part]:
+    (table, binning, with_targets), rows = terms, bundle.rows(desk, is_last_use=True)
+    if rows is None:
+        return []
+    lots = Lots.with_tickets(rows, binning.recipe, _tickets_of(rows, bundle.first_row, table, binning.recipe))
+    count = math.ceil(rows.features.size * _PARTS_TO_MEMORY / desk.memory)
+    return [
+        Part(
+            bundle.first_row + own.start,
+            own.stop - own.start,
+            desk.shelf.put(binning.apply(part_of(rows, own), lots.part(own)), is_rows=True),
+            desk.shelf.put(rows.targets[own], is_rows=True) if with_targets else None,
+        )
+        for own in even_slices(len(rows.targets), min(count, len(rows.targets)))
+    ]

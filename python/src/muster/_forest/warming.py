@@ -1,0 +1,46 @@
+"""Loads or compiles the loops ahead of their use. They are the same for every forest, so tiny tables reach them all."""
+
+from __future__ import annotations
+
+import threading
+from functools import cache
+
+import numpy
+
+from .binning import Binning
+from .edges import Edges
+from .recipe import Recipe
+from .rows import Lots, Rows
+from .staff import USUAL_MEMORY
+from .summary import Summary
+from .survey import Survey
+from .table import Table, Tree
+
+_ROWS = Rows(numpy.arange(4, dtype=numpy.float32)[:, None], numpy.arange(4) % 2, None)
+_RECIPE = Recipe((0,), 2, False, None, 1, 2, 1, 2, 0.0, 1)
+
+
+def compile_loops() -> None:
+    """All that a worker can need. Call it when an image is built, to fill Numba's cache."""
+    binning, tree = _binning(), load_growing_loops()
+    tree.predict(binning, binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE)).bins, numpy.arange(4))
+
+
+@cache
+def load_growing_loops() -> Tree:
+    binning = _binning()
+    return Table(_RECIPE, binning, 4, [binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE))], USUAL_MEMORY).grow(0)
+
+
+def start_loading_survey_loops() -> None:
+    """A driver chooses the edges with them, once its workers have read the table."""
+    threading.Thread(target=_load_survey_loops, name="muster-loops").start()
+
+
+@cache
+def _load_survey_loops() -> None:
+    Edges.of(Survey.of(_ROWS, Lots.hashes_of(_ROWS), Summary.of(_ROWS)), 2, 2)
+
+
+def _binning() -> Binning:
+    return Binning(_RECIPE, Summary.of(_ROWS), Edges([numpy.array([1.5])], {}, {}, []), has_weights=False)

@@ -1,0 +1,238 @@
+"""How often a fit reads its files, and what it does when reads fail or room is short."""
+
+import os
+import uuid
+from collections import Counter
+
+import fsspec
+import numpy
+import pandas
+import pytest
+from conftest import output_of, python
+
+import muster
+import muster.worker
+from muster._forest import files, front, retries, staff, table
+from muster._lake import Table
+from muster._run import storage
+from muster.sklearn import RandomForestRegressor, _training
+
+
+@pytest.fixture(scope="module")
+def lake(tmp_path_factory):
+    """A large file of many row groups, and small ones. No one task takes so many cells."""
+    folder, random = tmp_path_factory.mktemp("lake"), numpy.random.default_rng(0)
+    rows = pandas.DataFrame(random.random((40_000, 30), numpy.float32)).rename(columns="f{}".format)
+    rows["y"] = rows.f0 + rows.f1 * rows.f2
+    rows[:30_000].to_parquet(folder / "a.parquet", row_group_size=2500, index=False)
+    for k in range(10):
+        rows[30_000 + 1000 * k :][:1000].to_parquet(folder / f"b{k}.parquet", index=False)
+    return folder
+
+
+def on_threads(name=None, workers=1, **settings):
+    def launch(event):
+        muster.worker.handler({**event, "idle": 0.3})
+
+    return muster.Run(name or uuid.uuid4().hex, workers, launch=launch, **settings)
+
+
+def fitted(lake, run=None, trees=40):
+    forest = RandomForestRegressor(trees, max_depth=11, max_features=3, oob_score=True, growth="levels", random_state=0)
+    return forest.set_params(run=run).fit(lake, "y").oob_prediction_.tobytes()
+
+
+@pytest.fixture(scope="module")
+def expected(lake):
+    return fitted(lake)
+
+
+def counted(monkeypatch, owner, name, key=lambda *_: None):
+    counts, original = Counter(), getattr(owner, name)
+
+    def count(*arguments):
+        counts[key(*arguments)] += 1
+        return original(*arguments)
+
+    monkeypatch.setattr(owner, name, count)
+    return counts
+
+
+@pytest.mark.parametrize(("memory", "most_reads"), [(2 << 30, 1), (4 << 20, 3)])
+def test_a_worker_reads_a_piece_again_only_if_it_has_no_room_to_hold_it(
+    run, lake, expected, monkeypatch, memory, most_reads
+):
+    monkeypatch.setattr(_training, "has_room_twice", lambda *_: True)
+    reads = counted(monkeypatch, Table, "read", lambda _, piece: piece)
+    with on_threads(worker_memory=memory) as night:
+        assert fitted(lake, night) == expected
+    assert (min(reads.values()), max(reads.values())) == (1, most_reads)
+
+
+def test_small_files_share_a_task_and_a_large_one_is_cut(run, lake, monkeypatch):
+    sizes, bin_rows = [], front.Front.parts
+
+    def note(own, *arguments):
+        sizes.extend(numpy.diff([bundle.first_row for bundle in own.bundles], append=40_000))
+        return bin_rows(own, *arguments)
+
+    monkeypatch.setattr(front.Front, "parts", note)
+    with on_threads(workers=2, worker_memory=64 << 20) as night:
+        fitted(lake, night)
+    assert len(sizes) == 4
+    assert 7000 <= min(sizes) <= max(sizes) <= 13_000
+
+
+def test_each_worker_makes_one_call_and_the_driver_touches_no_bins(run, lake, expected, s3, monkeypatch):
+    reads, writes = (
+        counted(monkeypatch, storage, "read"),
+        counted(monkeypatch, storage, "write", lambda *all: len(all[2])),
+    )
+    with muster.Run(uuid.uuid4().hex, 2, storage=s3) as night:
+        calls = counted(monkeypatch, night.executor, "submit")
+        assert fitted(lake, night) == expected
+        assert not fsspec.filesystem("s3", skip_instance_cache=True).du(s3)
+    assert calls[None] == 2
+    assert sum(writes) < 300_000  # The edges. The bins take over a million bytes.
+    assert reads[None] <= 40 + 2 + 2  # Trees, surveys and scores.
+
+
+class Outage:
+    """Has one kind of read fail during one stage, a number of times."""
+
+    def __init__(self, monkeypatch, stage, owner, name, failures):
+        self.failures, self._is_due, read, give = failures, False, getattr(owner, name), muster._forest.job.Job._give
+
+        def note(job, order):
+            self._is_due = order.name.startswith(stage)
+            give(job, order)
+
+        def read_or_fail(*arguments):
+            if self._is_due and self.failures > 0:
+                self.failures -= 1
+                raise ConnectionResetError("the store is away")
+            return read(*arguments)
+
+        monkeypatch.setattr(muster._forest.job.Job, "_give", note)
+        monkeypatch.setattr(owner, name, read_or_fail)
+        monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
+
+
+each_read = pytest.mark.parametrize(
+    ("stage", "owner", "name"),
+    [
+        *((stage, Table, "read") for stage in ("census", "survey", "bin")),
+        *((stage, storage, "write") for stage in ("survey", "bin", "trees")),
+        *((stage, storage, "read") for stage in ("trees", "out-of-bag")),
+    ],
+)
+
+
+@each_read
+def test_a_read_or_write_that_fails_for_a_while_is_tried_again(
+    run, lake, expected, tmp_path, monkeypatch, stage, owner, name
+):
+    outage = Outage(monkeypatch, stage, owner, name, failures=3)
+    with on_threads(storage=tmp_path) as night:
+        assert fitted(lake, night) == expected
+    assert outage.failures == 0
+
+
+@each_read
+def test_one_that_keeps_failing_names_its_file_and_the_next_driver_has_the_finished_work(
+    run, lake, expected, tmp_path, monkeypatch, stage, owner, name
+):
+    monkeypatch.setattr(retries, "SECONDS_OF_TRYING", 0.2)
+    outage, night = Outage(monkeypatch, stage, owner, name, failures=10**9), uuid.uuid4().hex
+    words = "reading .*/a.parquet" if owner is Table else "the forest's file [0-9a-f]{32} in storage"
+    with pytest.raises(OSError, match=f"{words}.*the store is away"), on_threads(night, storage=tmp_path) as first:
+        fitted(lake, first)
+    outage.failures, steps = 0, ["census", "survey", "bin", "trees", "out-of-bag"]
+    done = [
+        counted(monkeypatch, *step) for step in [(front.Survey, "of"), (front.Binning, "apply"), (table.Table, "grow")]
+    ]
+    with on_threads(night, 2, storage=tmp_path) as second:
+        assert fitted(lake, second) == expected
+    assert [bool(counts) for counts in done] == [step >= steps.index(stage) for step in (1, 2, 3)]
+    assert not list(tmp_path.glob("*/*"))
+
+
+def test_a_closed_run_frees_what_a_failed_fit_left(run, lake, tmp_path, monkeypatch):
+    monkeypatch.setattr(retries, "SECONDS_OF_TRYING", 0)
+    Outage(monkeypatch, "out-of-bag", storage, "read", failures=10**9)
+    with on_threads(storage=tmp_path) as night:
+        with pytest.raises(OSError, match="the store is away"):
+            fitted(lake, night)
+        assert list(tmp_path.glob("*/*"))
+    assert not list(tmp_path.glob("*/*"))
+
+
+def test_the_next_driver_grows_new_trees_if_a_file_has_other_contents_with_the_same_size_and_time(
+    run, tmp_path, monkeypatch
+):
+    def predicted(night, labels):
+        (path := tmp_path / "0.csv").write_text("x,y\n" + "".join(f"{k},{y}\n" for k, y in enumerate(labels)))
+        os.utime(path, (1e9, 1e9))
+        forest = RandomForestRegressor(1, bootstrap=False, growth="levels", random_state=0, run=night)
+        return forest.fit(path, "y").predict(pandas.DataFrame({"x": [0, 1]})).tolist()
+
+    with on_threads() as night:
+        with monkeypatch.context() as failing:
+            failing.setattr(_training._trees.LazyTrees, "of", lambda *_: open(tmp_path))  # noqa: SIM115
+            with pytest.raises(IsADirectoryError):
+                predicted(night, [3, 4])
+        assert predicted(night, [5, 6]) == [5, 6]
+
+
+def test_a_file_that_changes_between_two_readings_fails_the_fit(lake, monkeypatch):
+    read, seen = files.Reader.read, set()
+
+    def changing(reader, piece):
+        rows, labels = read(reader, piece)
+        rows.features[0, 0] += piece in seen
+        seen.add(piece)
+        return rows, labels
+
+    monkeypatch.setattr(files.Reader, "read", changing)
+    monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
+    with pytest.raises(ValueError, match=r"a\.parquet has changed during the training"):
+        fitted(lake)
+
+
+def test_a_launched_run_with_no_storage_says_at_once_that_the_cluster_lacks_the_room(run, lake, monkeypatch):
+    surveys = counted(monkeypatch, front.Front, "survey")
+    with on_threads() as night:
+        night.client.namespaces.set_quota(night.namespace, 3 << 19)
+        with pytest.raises(muster.DidNotHappenError, match="give the run storage="):
+            fitted(lake, night)
+    assert not surveys
+
+
+def test_so_does_one_whose_trees_would_fill_the_nodes_heaps(run, lake):
+    with on_threads() as night, pytest.raises(muster.DidNotHappenError, match="give the run storage="):
+        RandomForestRegressor(200_000, growth="levels", run=night).fit(lake, "y")
+
+
+LOOPS = """
+import sys, numpy
+from muster._forest import warming
+from muster._forest.loops import cells, depth_first, nodes
+
+def signatures():
+    loops = [each for module in (cells, depth_first, nodes) for each in vars(module).values()]
+    return sum(len(loop.signatures) for loop in loops if hasattr(getattr(loop, "_cache", 0), "_cache_file"))
+
+warming.compile_loops()
+before, needs = signatures(), {"sklearn", "pandas", "joblib"} & set(sys.modules)
+import muster.sklearn as forests
+X = numpy.random.default_rng(0).integers(999, size=(3000, 3))
+for kind in forests.RandomForestClassifier, forests.RandomForestRegressor:
+    for weights in None, X[:, 0] / 7:
+        for rows in X, X[:, :1]:
+            kind(20, min_samples_leaf=2, oob_score=True, growth="levels").fit(rows, X[:, 1] % 3, weights).predict(rows)
+print(before > 0, signatures() - before, needs)
+"""
+
+
+def test_an_images_build_compiles_every_loop_that_a_worker_needs():
+    assert output_of(python("-c", LOOPS)) == "True 0 set()\n"
