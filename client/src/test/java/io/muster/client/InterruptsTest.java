@@ -154,12 +154,36 @@ class InterruptsTest {
     }
 
     @Test
+    void norIsOneOfAChainsCallsRepeatedByItselfOrInAnotherChain() {
+        timeOut(ada.chainAsync(InterruptsTest::addLeafAndTree));
+        cluster.takeAll();
+
+        assertRefused(trees.incrementAndGetAsync());
+        assertRefused(ada.chainAsync(next -> next.counter("trees").incrementAndGetAsync()));
+        assertThat(ada.chainAsync(next -> next.counter("roots").incrementAndGetAsync()))
+                .isNotDone();
+    }
+
+    @Test
+    void norIsACallRepeatedInAChain() {
+        timeOut(trees.incrementAndGetAsync());
+        cluster.takeAll();
+
+        assertRefused(ada.chainAsync(InterruptsTest::addLeafAndTree));
+    }
+
+    @Test
     void aStepMayBeRepeatedAtOnce() {
         Counter step = ada.step("claim").counter("trees");
         timeOut(step.incrementAndGetAsync());
         step.incrementAndGetAsync();
 
         assertThat(cluster.takeAll()).map(each -> each.call().identity()).containsExactly("ada/claim", "ada/claim");
+    }
+
+    private static CompletableFuture<Long> addLeafAndTree(Muster next) {
+        next.counter("leaves").incrementAndGetAsync();
+        return next.counter("trees").incrementAndGetAsync();
     }
 
     private static void timeOut(CompletableFuture<?> future) {

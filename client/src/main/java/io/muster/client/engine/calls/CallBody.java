@@ -21,6 +21,10 @@ public interface CallBody {
         return 1;
     }
 
+    default EncodedOperation operation(int index) {
+        return current();
+    }
+
     /** How many times it may take a whole wait limit. */
     default int mostWaits() {
         return 1;

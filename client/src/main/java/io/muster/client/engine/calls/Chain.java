@@ -58,7 +58,8 @@ public final class Chain implements CallBody {
         return links[index];
     }
 
-    EncodedOperation operation(int index) {
+    @Override
+    public EncodedOperation operation(int index) {
         return links[index].body.current();
     }
 

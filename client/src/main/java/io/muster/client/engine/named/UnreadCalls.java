@@ -1,8 +1,13 @@
 package io.muster.client.engine.named;
 
+import io.muster.client.engine.calls.CallBody;
+import io.muster.client.engine.calls.EncodedOperation;
 import io.muster.client.engine.calls.Request;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The numbered requests that a timeout or an interrupt has parted from their callers, without giving them up. A caller who
@@ -26,10 +31,12 @@ final class UnreadCalls {
             return;
         }
         requests.removeIf(earlier -> !isUnread(earlier));
+        // A chain's call may be repeated by itself, and a lone call in a chain.
+        Set<EncodedOperation> asked = operationsOf(request.body).collect(Collectors.toSet());
         for (Request<?> earlier : requests) {
             if (request.kind == Request.Kind.CHECKPOINT
                     || requests.size() > MOST_COMPARED
-                    || earlier.whole.body.equals(request.body)) {
+                    || operationsOf(earlier.whole.body).anyMatch(asked::contains)) {
                 throw new IllegalStateException(request.describe() + " cannot follow " + earlier.describe()
                         + ", which a timeout or an interrupt did not stop, and which might then run twice: read that call's future, "
                         + "or resume. To limit a call's time, use withDeadline");
@@ -39,6 +46,10 @@ final class UnreadCalls {
 
     void clear() {
         requests.clear();
+    }
+
+    private static Stream<EncodedOperation> operationsOf(CallBody body) {
+        return IntStream.range(0, body.count()).mapToObj(body::operation);
     }
 
     private static boolean isUnread(Request<?> request) {
