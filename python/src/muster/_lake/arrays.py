@@ -1,10 +1,12 @@
-"""Arrow's columns as NumPy's arrays. PyArrow's own way imports pandas, which takes a worker 0.4 s."""
+"""Between Arrow's arrays and NumPy's. PyArrow's own ways import pandas, which takes a worker 0.4 s."""
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy
+import pyarrow
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
@@ -14,6 +16,17 @@ def as_array(column: Any, dtype: Any, gap: float = 0) -> Array:
     """Of a column that has this type, or of truths. It may share the column's memory."""
     parts = [_values_of(chunk, dtype, gap) for chunk in getattr(column, "chunks", [column]) if len(chunk)]
     return parts[0] if len(parts) == 1 else numpy.concatenate([numpy.empty(0, dtype), *parts])
+
+
+def as_texts(texts: Sequence[str]) -> Any:
+    encoded = [text.encode() for text in texts]
+    ends = numpy.cumsum([0, *map(len, encoded)], dtype=numpy.int64)
+    return pyarrow.LargeStringArray.from_buffers(len(texts), *map(pyarrow.py_buffer, (ends, b"".join(encoded))))
+
+
+def taken(values: Any, places: Array) -> Any:
+    buffer = pyarrow.py_buffer(numpy.ascontiguousarray(places, numpy.int64))
+    return values.take(pyarrow.Array.from_buffers(pyarrow.int64(), len(places), [None, buffer]))
 
 
 def _values_of(chunk: Any, dtype: Any, gap: float) -> Array:

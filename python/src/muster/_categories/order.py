@@ -1,0 +1,109 @@
+"""The order of a column's values by the target. A row's own fold has no say in where its value stands."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy
+
+from .._lake.arrays import Array
+from .sums import FOLDS, Scale, Sums
+from .texts import Texts
+
+#: So many of the commonest values keep places of their own, for they may matter only beside another feature.
+_COMMON_VALUES = 64
+#: Their effects are rounded to so many standard errors, so that a value's folds seldom stand apart.
+_ERRORS_TO_A_STEP = 3
+#: Effects are cut into so many steps of equal weight, and as many of equal width. The ranks then mostly fit a byte.
+_STEPS, _FEWEST_STEPS = 60, 2
+#: How many rows' worth of the table's mean a value's mean is mixed with.
+_LEAST_SHRINKAGE, _MOST_SHRINKAGE = 0.01, 1000.0
+_CELLS_AT_ONCE = 1 << 20
+
+
+class Order(NamedTuple):
+    vocabulary: Any
+    #: A row for each slot. It has a rank for the training rows of each fold, and last that for new rows.
+    ranks: Array
+
+    @staticmethod
+    def of(vocabulary: Any, sums: Sums, scale: Scale) -> Order:
+        slots = len(vocabulary) + 1
+        effects = _Effects(sums, scale, slots)
+        if numpy.count_nonzero(effects.rows.sum(axis=1)) < 2:
+            return Order(vocabulary, numpy.zeros((slots, FOLDS + 1), numpy.uint8))
+        sides, sizes = map(numpy.concatenate, zip(*effects.blocks()))
+        steps = _STEPS if scale.classes <= 2 else max(_FEWEST_STEPS, _STEPS // scale.classes)
+        edges = _edges(sizes[:, :FOLDS].ravel(), effects.rows.ravel(), steps)
+        keys = (sides * (len(edges) + 1) + edges.searchsorted(sizes)) * (_COMMON_VALUES + 2)
+        common, rows = keys[: _COMMON_VALUES + 1], effects.rows[: _COMMON_VALUES + 1]
+        common += numpy.arange(1, len(common) + 1)[:, None]
+        # A new row goes where most of its value's training rows went.
+        company = ((common[:, :FOLDS, None] == common[:, None, :FOLDS]) * rows[:, None]).sum(axis=2)
+        common[:, FOLDS] = common[numpy.arange(len(common)), company.argmax(axis=1)]
+        ranks = numpy.append(0, (numpy.bincount(keys.ravel()) > 0).cumsum())[keys]
+        return Order(vocabulary, ranks.astype(numpy.min_scalar_type(ranks.max())))
+
+    def in_training(self, texts: Texts, folds: Array) -> Array:
+        ranks: Array = self.ranks.ravel()[texts.slots_in(self.vocabulary) * (FOLDS + 1) + folds]
+        return ranks
+
+
+class _Effects:
+    """How far each value's mean lies from the table's, in each channel: a class, or a regression's target."""
+
+    def __init__(self, sums: Sums, scale: Scale, slots: int) -> None:
+        total, self._channels = float(sums.amounts[0].sum()), max(1, scale.classes)
+        self._cells, self._channel = numpy.divmod(sums.keys, self._channels)
+        weights, self._amounts = sums.amounts[[0, -1]] * (scale.rows / total)
+        #: The weight of each slot and fold, in rows of the mean weight.
+        self.rows = numpy.bincount(self._cells, weights, slots * FOLDS).reshape(slots, FOLDS)
+        self._means = numpy.bincount(self._channel, self._amounts, self._channels) / scale.rows
+        variances = ((self._means if scale.classes else sums.squares / total) - self._means**2).clip(min=1e-300)
+        within, self._shrinkage = self._spread(variances.sum(), scale.rows)
+        self._least_step = numpy.sqrt(variances) / _STEPS
+        self._within = within * (variances / variances.sum())
+
+    def blocks(self) -> Iterator[tuple[Array, Array]]:
+        """By slot and left-out fold, and last with none left out: the class most above its share, and by how much."""
+        for first, rows, deviations in self._deviations():
+            all_rows, whole = rows.sum(axis=1, keepdims=True), deviations.sum(axis=1, keepdims=True)
+            others = numpy.append(all_rows - rows, all_rows, axis=1) + self._shrinkage
+            effects = numpy.append(whole - deviations, whole, axis=1) / others[..., None]
+            common = slice(max(0, _COMMON_VALUES + 1 - first))
+            errors = numpy.sqrt(all_rows[common] * self._within) / (all_rows[common] + self._shrinkage)
+            step = numpy.maximum(_ERRORS_TO_A_STEP * errors, self._least_step)[:, None]
+            effects[common] = (effects[common] / step).round() * step
+            if self._channels <= 2:
+                yield numpy.zeros(others.shape, numpy.int64), effects[..., -1]
+            else:
+                sizes = effects.max(axis=2)
+                yield (effects.argmax(axis=2) + 1) * (sizes > 0), sizes
+
+    def _deviations(self) -> Iterator[tuple[int, Array, Array]]:
+        """For some slots at a time, since many classes would not fit in memory."""
+        count = max(1, _CELLS_AT_ONCE // (FOLDS * self._channels))
+        for first in range(0, len(self.rows), count):
+            rows = self.rows[first : first + count]
+            own = slice(*self._cells.searchsorted([first * FOLDS, (first + count) * FOLDS]))
+            deviations = -rows.reshape(-1, 1) * self._means
+            deviations[self._cells[own] - first * FOLDS, self._channel[own]] += self._amounts[own]
+            yield first, rows, deviations.reshape(len(rows), FOLDS, -1)
+
+    def _spread(self, variance: float, rows: int) -> tuple[float, float]:
+        """The variance within a value, and its ratio to that between values, by a one-way analysis of variance."""
+        counts = self.rows.sum(axis=1)
+        squares = numpy.concatenate([(own.sum(axis=1) ** 2).sum(axis=1) for _, _, own in self._deviations()])
+        groups, explained = numpy.count_nonzero(counts), (squares[counts > 0] / counts[counts > 0]).sum()
+        within = max(variance * rows - explained, 1e-12 * variance * rows) / max(1, rows - groups)
+        between = (explained - (groups - 1) * within) / max(1e-9, rows - (counts**2).sum() / rows)
+        return within, max(_LEAST_SHRINKAGE, within / max(between, within / _MOST_SHRINKAGE))
+
+
+def _edges(sizes: Array, weights: Array, steps: int) -> Array:
+    order = numpy.flatnonzero(weights)
+    order = order[sizes[order].argsort(kind="stable")]
+    below = weights[order].cumsum()
+    by_weight = sizes[order[below.searchsorted(below[-1] * numpy.arange(1, steps) / steps)]]
+    return numpy.union1d(by_weight, numpy.linspace(sizes[order[0]], sizes[order[-1]], steps + 1)[1:-1])

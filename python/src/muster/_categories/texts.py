@@ -1,0 +1,46 @@
+"""A column of text, in which a gap is a value like any other."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy
+import pyarrow
+import pyarrow.compute
+
+from .._lake.arrays import Array, as_array, as_texts
+
+#: How `str` spells gaps. A plain pipeline cannot tell these texts from gaps, so nobody does. The first stands for all.
+GAPS = "None", "nan", "<NA>"
+
+
+class Texts(NamedTuple):
+    #: Arrow's large strings. A value may repeat, or have no row.
+    values: Any
+    #: Which of them each row has.
+    which: Array
+
+    @staticmethod
+    def of(values: Any, which: Array) -> Texts:
+        """Here -1 stands for a gap."""
+        is_gap = as_array(pyarrow.compute.is_in(values, as_texts(GAPS)), bool)
+        places = numpy.append(numpy.where(is_gap, len(values), numpy.arange(len(values))), len(values))
+        return Texts(pyarrow.concat_arrays([values, as_texts(GAPS[:1])]), places.astype(numpy.int32)[which])
+
+    @staticmethod
+    def joined(parts: Sequence[Texts]) -> Texts:
+        if len(parts) == 1:
+            return parts[0]
+        starts = numpy.cumsum([0, *(len(part.values) for part in parts)]).tolist()
+        which = numpy.concatenate([part.which + start for part, start in zip(parts, starts)])
+        return Texts(pyarrow.concat_arrays([part.values for part in parts]), which)
+
+    @property
+    def nbytes(self) -> int:
+        return int(self.values.nbytes + self.which.nbytes)
+
+    def slots_in(self, vocabulary: Any) -> Array:
+        """Each row's value's place, counted from 1. Slot 0 is the pool of all other values."""
+        slots: Array = (as_array(pyarrow.compute.index_in(self.values, vocabulary), numpy.int32, -1) + 1)[self.which]
+        return slots

@@ -1,0 +1,126 @@
+"""The summaries of a column of text, and the order that they give its values."""
+
+import pickle
+
+import numpy
+import pyarrow
+import pytest
+
+from muster._categories import sums, tally
+from muster._categories.order import Order
+from muster._categories.sums import FOLDS, Scale, sums_of, sums_together
+from muster._categories.tally import tallies_of, tallies_together, vocabularies
+from muster._categories.texts import Texts
+
+
+def texts_of(cells):
+    encoded = pyarrow.array(cells).cast(pyarrow.large_string()).dictionary_encode()
+    return Texts.of(encoded.dictionary, encoded.indices.fill_null(-1).to_numpy())
+
+
+def folds_of(count):
+    return numpy.random.default_rng(7).integers(FOLDS, size=count)
+
+
+def in_rounds(together, parts):
+    while len(parts) > 1:
+        parts = pickle.loads(pickle.dumps([together(parts[k : k + 3]) for k in range(0, len(parts), 3)]))
+    return parts[0]
+
+
+def order_of(cells, targets, classes=0, weights=None, cuts=1):
+    slices = [slice(len(cells) * k // cuts, len(cells) * (k + 1) // cuts) for k in range(cuts)]
+    parts = [([texts_of(cells[own])], own, None if weights is None else weights[own]) for own in slices]
+    (counted,) = vocabularies(
+        lambda among: in_rounds(tallies_together, [[], *(tallies_of(texts, own, among) for texts, _, own in parts)]),
+        classes,
+    )
+    total = len(cells) if weights is None else weights.sum()
+    scale, folds = Scale(classes, counted.rows, total, targets.min(), targets.max()), folds_of(len(cells))
+    summed = [sums_of(texts, [counted.values], folds[own], targets[own], its, scale) for texts, own, its in parts]
+    return Order.of(counted.values, in_rounds(sums_together, [*summed, []])[0], scale)
+
+
+def ranks_for_new(order, cells):
+    return order.ranks[texts_of(cells).slots_in(order.vocabulary), -1].astype(int)
+
+
+@pytest.mark.parametrize("most", [40, 1 << 18])
+@pytest.mark.parametrize("classes", [0, 2, 7])
+@pytest.mark.parametrize("has_weights", [False, True])
+def test_no_cutting_changes_the_order_even_if_the_tally_overflows(monkeypatch, most, classes, has_weights):
+    monkeypatch.setattr(tally, "MOST_VALUES", most)
+    random = numpy.random.default_rng(0)
+    cells = numpy.sort(random.zipf(1.3, 5000) % 900)[::-1] if has_weights else random.zipf(1.3, 5000) % 900
+    targets = (cells + random.integers(2, size=5000)) % classes if classes else random.lognormal(cells % 3)
+    weights = random.random(5000).round(1) if has_weights else None
+    whole, *others = (order_of(cells, targets, classes, weights, cuts) for cuts in (1, 2, 31))
+    values, counts = numpy.unique(cells if weights is None else cells[weights > 0], return_counts=True)
+    fewest = counts.sum() // (most + 1) + 1 if most < len(values) else 2
+    assert sorted(map(int, whole.vocabulary.to_pylist())) == values[counts >= fewest].tolist()
+    for other in others:
+        assert other.vocabulary == whole.vocabulary
+        numpy.testing.assert_array_equal(other.ranks, whole.ranks)
+
+
+def test_a_column_of_ids_has_a_bounded_tally_and_one_rank(monkeypatch):
+    monkeypatch.setattr(tally, "MOST_VALUES", 100)
+    ids, merged = numpy.arange(9000), []
+    for part in numpy.split(ids, 300):
+        merged = tallies_together([merged, tallies_of([texts_of(part)], None, None)])
+        assert len(merged[0].values) <= 100
+    assert order_of(ids, ids // 4500, 2, cuts=7).ranks.tolist() == [[0] * (FOLDS + 1)]
+
+
+def test_many_classes_keep_only_the_commonest_values_whose_sums_fit(monkeypatch):
+    monkeypatch.setattr(tally, "MOST_SUMS", 100)
+    cells = numpy.arange(40).repeat(numpy.arange(40))
+    assert order_of(cells, cells % 4, 4).vocabulary.to_pylist() == ["39", "38", "37", "36", "35"]
+
+
+@pytest.mark.parametrize("classes", [0, 2, 5])
+def test_the_ranks_of_training_rows_do_not_tell_their_own_labels(classes):
+    random = numpy.random.default_rng(0)
+    cells, targets = random.integers(5000, size=20_000), random.integers(classes or 2, size=20_000)
+    order = order_of(cells, targets if classes else targets.astype(float), classes)
+    assert abs(numpy.corrcoef(order.in_training(texts_of(cells), folds_of(20_000)), targets)[0, 1]) < 0.03
+    assert numpy.corrcoef(ranks_for_new(order, cells), targets)[0, 1] > 0.2
+
+
+@pytest.mark.parametrize(("offset", "unit"), [(0, 1), (1e9, 1), (-5e-100, 1e-100), (0, 1e130)])
+def test_values_are_ordered_by_their_means_at_any_scale(offset, unit):
+    random = numpy.random.default_rng(0)
+    cells, means = random.integers(2000, size=40_000), random.normal(size=2000)
+    order = order_of(cells, offset + unit * (means[cells] + random.normal(0, 0.3, 40_000)))
+    assert numpy.corrcoef(ranks_for_new(order, numpy.arange(2000)), means.argsort().argsort())[0, 1] > 0.98
+    assert order.ranks.dtype == numpy.uint8
+
+
+def test_with_many_classes_the_values_of_a_class_stand_together():
+    cells = numpy.arange(600).repeat(20)
+    ranks = ranks_for_new(order_of(cells, cells % 30, 30), numpy.arange(600))
+    assert (numpy.diff(ranks.argsort() % 30) >= 0).all()
+
+
+def test_common_values_with_one_mean_stay_apart():
+    cells = numpy.arange(8).repeat(500)
+    order = order_of(cells, numpy.arange(4000) % 2, 2)
+    assert len(set(ranks_for_new(order, numpy.arange(8)))) == 8
+    assert (order.in_training(texts_of(cells), folds_of(4000)) == ranks_for_new(order, cells)).all()
+
+
+def test_an_unseen_value_stands_with_the_rare_ones_and_a_gap_is_a_value():
+    cells = ["usual"] * 100 + [None] * 100 + list(map(str, range(100)))
+    order = order_of(cells, numpy.repeat([1.0, 0.0, 2.0], 100))
+    gap, spelt_gap, usual, rare, unseen = ranks_for_new(order, [None, "nan", "usual", "7", "unseen"])
+    assert gap == spelt_gap < usual < rare == unseen
+
+
+def test_the_sums_of_a_billion_rows_do_not_overflow():
+    scale, texts = Scale(0, 2**30, 2.0**30, -1.0, 1.0), texts_of(["a", "b"] * 512)
+    (total,) = sums_of([texts], [texts.values], folds_of(1024), numpy.array([-1.0, 1.0] * 512), None, scale)
+    for _ in range(20):
+        total = sums.Sums.merged(total, total)
+    assert total.amounts[0].sum() == 2**60
+    ranks = ranks_for_new(Order.of(texts.values, total, scale), ["a", "unseen", "b"])
+    assert ranks[0] < ranks[1] < ranks[2]
