@@ -207,6 +207,18 @@ def test_a_named_column_is_a_feature_even_if_it_looks_like_an_index(tmp_path):
 
 
 @pytest.mark.parametrize(
+    "indexes",
+    [[[9, 10, None, 12], [None] * 2], [numpy.arange(300) // 2, [150, 150, 151]]],
+    ids=["with gaps", "oversampled, with a short file"],
+)
+def test_row_numbers_are_told_by_all_files_together(tmp_path, indexes):
+    for number, index in enumerate([[*range(9)], *indexes]):
+        pandas.DataFrame({"index": index, "a": 0, "label": 0}).to_csv(tmp_path / f"{number}.csv", index=False)
+    with pytest.warns(UserWarning, match="row numbers"):
+        assert opened(tmp_path)[0].features == ("a",)
+
+
+@pytest.mark.parametrize(
     ("files", "cause"),
     [
         ({"0.pq": TABLE[:0].to_parquet(), "1.csv": b"", "2.csv": b"a,label\n"}, "has no rows"),

@@ -5,16 +5,18 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+import numpy
 import pyarrow
 
 from . import written
+from .arrays import Array
 from .cells import Cells, is_extension, is_number, is_text
 from .choice import Choice, log_features
 from .errors import naming
-from .indexes import are_row_numbers, may_be_index, warn_of_row_numbers
+from .indexes import are_row_numbers, could_number_rows, may_be_index, warn_of_row_numbers
 from .listing import REQUESTS_AT_ONCE, File, files_in
 from .opening import opened
 from .parquet_file import ParquetFile
@@ -27,6 +29,8 @@ if TYPE_CHECKING:
 PIECE_BYTES = 64 << 20
 #: If a column is empty in so many files, it counts as one of numbers.
 _MOST_LOOKS_FOR_A_KIND = 128
+#: Of one file, by which a doubtful column is judged.
+_MOST_ROW_NUMBERS = 1 << 18
 
 
 class _Look(NamedTuple):
@@ -161,23 +165,34 @@ def _prevailing(kinds: set[str]) -> str | None:
 
 
 def _without_row_numbers(table: Table, looks: list[_Look], piece_bytes: int) -> Table:
-    numbering = [name for name in table.features if may_be_index(name)]
+    """They number the rows of each file, or those of all together."""
+    doubtful: dict[str, list[Array]] = {name: [] for name in table.features if may_be_index(name)}
     for look in looks:
-        if not numbering:
+        if not doubtful:
             return table
-        cells = _first_cells(table.only(numbering), look, piece_bytes)
-        numbering = [name for name in numbering if not cells.row_count or _numbers_rows(cells, name)]
+        cells = _first_cells(table.only(list(doubtful)), look, piece_bytes)
+        for name in list(doubtful) if cells.row_count else ():
+            if (numbers := _possible_row_numbers(cells, name)) is None:
+                del doubtful[name]
+            else:
+                doubtful[name].append(numbers)
+    numbering = [
+        name
+        for name, parts in doubtful.items()
+        if all(are_row_numbers(name, part) for part in parts) or are_row_numbers(name, numpy.concatenate(parts))
+    ]
     if numbering:
         warn_of_row_numbers(numbering)
     kept = table.only([name for name in table.features if name not in numbering])
     return kept._replace(left_out=(*(table.left_out or ()), *numbering))
 
 
-def _numbers_rows(cells: Cells, name: str) -> bool:
-    try:
-        return are_row_numbers(name, cells.exact_numbers(name))
-    except ValueError:
-        return False
+def _possible_row_numbers(cells: Cells, name: str) -> Array | None:
+    with suppress(ValueError):  # It holds words.
+        numbers = cells.exact_numbers(name)[:_MOST_ROW_NUMBERS]
+        if could_number_rows(numbers) or numpy.isnan(numbers).any():
+            return numbers
+    return None
 
 
 def _first_cells(table: Table, look: _Look, piece_bytes: int) -> Cells:

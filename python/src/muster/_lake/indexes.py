@@ -18,7 +18,7 @@ _CERTAIN = re.compile(
     re.IGNORECASE,
 )
 #: What tools call row numbers, though people may call a feature so.
-_LIKELY = re.compile(r"(index|idx|level_[01])([._][0-9]+|_[xy])?|row[._ ]?(id|nr|num|number|index)", re.IGNORECASE)
+_LIKELY = re.compile(r"(index|idx|level_[0-9]+)([._][0-9]+|_[xy])?|row[._ ]?(id|nr|num|number|index)", re.IGNORECASE)
 #: What tools call a first column with no name, and people often call a feature.
 _DOUBTFUL = re.compile(r"(?i:row[._ ]?|column0+|_c0|(int64_)?field_[01])|X(\.[0-9]+)?|X1|V1|C1|Column1")
 #: Row numbers that repeat have more values than a scale has, and few rows to each unless they ascend.
@@ -33,17 +33,24 @@ def may_be_index(name: object) -> bool:
     return is_index(name) or (isinstance(name, str) and bool(_LIKELY.fullmatch(name) or _DOUBTFUL.fullmatch(name)))
 
 
+def could_number_rows(values: Array) -> bool:
+    """An outer join leaves gaps among row numbers."""
+    filled = values[~numpy.isnan(values)]
+    return 2 * len(filled) > len(values) and bool(((filled >= 0) & (filled == filled.round())).all())
+
+
 def are_row_numbers(name: str, column: Array) -> bool:
     """They stay distinct when rows are sorted or filtered, and mostly count on when tables are joined end to end.
 
     They repeat when rows are oversampled or exploded, which only a likely name tells from a feature's values.
     """
     try:
-        values = column.astype(float)  # As training would take text and objects.
+        values = column.astype(float)
     except (TypeError, ValueError):
         return False
-    if not ((values >= 0) & (values == values.round())).all():
+    if not could_number_rows(values):
         return False
+    values = values[~numpy.isnan(values)]
     steps, distinct = numpy.diff(values), len(numpy.unique(values))
     if distinct == len(values) or numpy.count_nonzero(steps == 1) > 0.9 * len(values):
         return True

@@ -15,7 +15,7 @@ from .urls import anchored, fresh_system, relocated
 
 REQUESTS_AT_ONCE = 16
 #: If a list names so many files of one folder, listing that is quicker than asking for each.
-_MANY_OF_A_FOLDER = 32
+_MANY_OF_A_FOLDER = 8
 #: What file systems call that which changes with a file's contents, best first.
 _VERSION_KEYS = ("ETag", "etag", "generation", "CRC", "mtime")
 _WILDCARD = re.compile(r"[*?[]")

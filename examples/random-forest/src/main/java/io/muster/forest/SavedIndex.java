@@ -19,7 +19,7 @@ final class SavedIndex {
             Pattern.CASE_INSENSITIVE);
     /** What tools call row numbers, though people may call a feature so. */
     private static final Pattern LIKELY = Pattern.compile(
-            "(index|idx|level_[01])([._][0-9]+|_[xy])?|row[._ ]?(id|nr|num|number|index)", Pattern.CASE_INSENSITIVE);
+            "(index|idx|level_[0-9]+)([._][0-9]+|_[xy])?|row[._ ]?(id|nr|num|number|index)", Pattern.CASE_INSENSITIVE);
     /** What tools call a first column with no name, and people often call a feature. */
     private static final Pattern DOUBTFUL =
             Pattern.compile("(?i:row[._ ]?|column0+|_c0|(int64_)?field_[01])|X(\\.[0-9]+)?|X1|V1|C1|Column1");
