@@ -1,7 +1,10 @@
 """The client's lists of what the built-in methods do, beside the table that the Java code is also held to."""
 
+import re
+
 from conftest import ROOT
 
+from muster import _errors
 from muster._engine import effect
 from muster._wire import frames
 from muster._wire.primitives import text
@@ -38,6 +41,12 @@ def test_the_waits_are_the_tables():
         "waits"
     )
     assert {method for method in TRAITS if effect.may_wait(*method)} == having("waits", "own-wait")
+
+
+def test_the_methods_of_version_7_are_the_java_clients():
+    source = (ROOT / "protocol/src/main/java/io/muster/protocol/BuiltInMethods.java").read_text()
+    listed = re.search(r"SINCE_VERSION_7 =([^;]*);", source)[1]
+    assert set(_errors._SINCE_VERSION_7) == set(re.findall(r'"(.*?)"', listed))
 
 
 def test_the_merges_are_the_tables():

@@ -87,6 +87,17 @@ def replace_node(folder, index, release):
     operate("current", "status", "--wait", "2m")
 
 
+def assert_that_version_7_is_refused_at(node):
+    with muster.Client(node, nodes="only-given") as client:
+        jobs = client.queue("jobs")
+        for call in (lambda: jobs.put_all([1])), (lambda: jobs.poll_many(1)), (lambda: client.map("m").get_all([])):
+            with pytest.raises(muster.DidNotHappenError, match="`muster upgrade finish`"):
+                call()
+    words = "call", "queue", "jobs", "take-many", "2", "--cluster", node
+    refused = subprocess.run([PROGRAMS["current"], *words], capture_output=True, text=True, check=False)
+    assert "`muster upgrade finish`" in refused.stderr
+
+
 @pytest.mark.slow
 def test_both_releases_train_exact_forests_through_a_whole_upgrade(old_cluster):
     with start_python("previous", TRAINING) as previous, start_python("current", TRAINING) as current:
@@ -94,6 +105,9 @@ def test_both_releases_train_exact_forests_through_a_whole_upgrade(old_cluster):
             assert previous.stdout.readline() == current.stdout.readline() == "training\n"
             for index, release in (0, "current"), (0, "previous"), (0, "current"), (1, "current"), (2, "current"):
                 replace_node(old_cluster, index, release)
+                if index == 1:
+                    for node in os.environ["MUSTER_CLUSTER"].split(",")[1:]:  # Of each release.
+                        assert_that_version_7_is_refused_at(node)
             operate("current", "upgrade", "finish")
             assert json.loads(operate("current", "status", "--json"))["version"] == 7
         finally:

@@ -115,8 +115,9 @@ def spell(value):
 
 
 def value_of(word):
-    if "," in word:
-        return list(map(value_of, word.split(",")))
+    for separator in ",+":
+        if separator in word:
+            return list(map(value_of, word.split(separator)))
     key, _, numbers = word.partition("=")
     if numbers:
         return array("q", map(int, numbers.split("/"))) if key == "turn" else [int(numbers), 1, b"", b"state"]

@@ -63,6 +63,21 @@ def without_secrets(text: str) -> str:
     return re.sub(_TOKEN, lambda found: found[1] + "*" * len(found[2]), text)
 
 
+_SINCE_VERSION_7 = ("map get-all", "queue put-all", "queue receive-many", "queue try-receive-many")
+_NEEDS_RAISE = (
+    "the method '{1}' of type '{0}' needs version 7, and the cluster is at version 6: run release 0.7.0 on every node, "
+    "and then `muster upgrade finish`"
+)
+
+
+def _explained(message: str) -> str:
+    """Release 0.6.0 knows nothing of version 7's methods, and until the raise a group must refuse them in its words."""
+    if "' has no method '" in message:
+        for names in map(str.split, _SINCE_VERSION_7):
+            message = message.replace("type '{}' has no method '{}'".format(*names), _NEEDS_RAISE.format(*names))
+    return message
+
+
 class MisuseError(RuntimeError):
     """A request that the client cannot make. Its own class tells it from what a signal handler may raise."""
 
@@ -71,7 +86,7 @@ class MusterError(Exception):
     """A call failed. The subclasses say whether it can have taken effect."""
 
     def __init__(self, status: Status, message: str) -> None:
-        message = without_secrets(message)
+        message = without_secrets(_explained(message))
         super().__init__(status, message)
         self.status = status
         self.message = message

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from functools import wraps
 
 from ._engine.effect import effect_of
@@ -123,6 +124,13 @@ def with_wait_limit(options: Options, seconds: float) -> Options:
 def millis(seconds: float | None) -> int | None:
     """Rounds down, as the Java client does, but does not take 0.29 for 0.28999."""
     return None if seconds is None else round(_plain(seconds) * 1_000_000) // 1000
+
+
+def several(values: Iterable[object]) -> Iterable[object]:
+    """Refuses a single value, which would be taken apart into letters or bytes."""
+    if isinstance(values, (str, bytes, bytearray, memoryview)):
+        raise TypeError(f"this takes several values, such as a list, and not one {type(values).__name__}")
+    return values
 
 
 def given(argument: object) -> tuple[object, ...]:

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 
 from ._engine.effect import is_wait, may_only_read
 from ._engine.request import Kind, Request
 from ._errors import DidNotHappenError
-from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote
+from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote, several
 from ._leased import Delivery, leased
 from ._net.interrupts import is_from_handler
 from ._typing import Any, Literal, NamedTuple
@@ -117,6 +117,11 @@ class Map(SharedObject[Form]):
     def get(self, key: str) -> Request[Any]:
         """Returns the key's value, or None."""
         return self._request("read", "get", key)
+
+    @remote
+    def get_all(self, keys: Iterable[str]) -> Request[dict[str, Any]]:
+        """Returns those of the keys that are there, with their values at one instant."""
+        return self._request("read", "get-all", *several(keys))
 
     @remote
     def put(self, key: str, value: object) -> Request[Any]:
@@ -369,6 +374,11 @@ class Queue(Leaser[Form]):
         return self._request("change", "put", item)
 
     @remote
+    def put_all(self, items: Iterable[object]) -> Request[int]:
+        """Adds up to 10,000 items in their order, all or none, and returns how many there are."""
+        return self._request("change", "put-all", *several(items))
+
+    @remote
     def take(self, *, limit: float | None = None) -> Request[Any]:
         """Removes the oldest item once there is one, or returns None if there is none within `limit`."""
         return self._request("wait", "take", limit=limit).or_at_wait_limit(None)
@@ -389,8 +399,24 @@ class Queue(Leaser[Form]):
         return request.then(lambda grant: Delivery(self, *grant)).or_at_wait_limit(Delivery(self, None, None))
 
     @remote
+    def take_many(self, most: int, *, limit: float | None = None) -> Request[list[Any]]:
+        """Removes the oldest free items, up to `most` or 1 MiB. It waits only for the first, or until `limit`."""
+        return self._request("wait", "take-many", most, limit=limit).or_at_wait_limit([])
+
+    @remote
+    def poll_many(self, most: int) -> Request[list[Any]]:
+        """As `take_many`, but returns an empty list at once if no item is free."""
+        return self._request("change", "poll-many", most)
+
+    @leased
+    def receive_many(self, most: int, *, limit: float | None = None, ttl: float | None = None) -> Request[Delivery]:
+        """As `receive`, for the list that `take_many` would return. One lease holds all its items."""
+        request = self._request("wait", "receive-many", most, *given(millis(ttl)), limit=limit)
+        return request.then(lambda grant: Delivery(self, *grant)).or_at_wait_limit(Delivery(self, None, []))
+
+    @remote
     def confirm(self, lease: int) -> Request[bool]:
-        """Removes the item that was received under this lease."""
+        """Removes the items that were received under this lease."""
         return self._request("change", "confirm", lease)
 
     @remote

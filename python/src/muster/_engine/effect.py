@@ -36,7 +36,7 @@ NEEDS_HOLDER = HANDS_OUT_LEASE | ON_LEASE | {"bare lease"}
 
 _READS = {
     "counter": ["get"],
-    "map": ["get", "size", "all", "page", "keys"],
+    "map": ["get", "get-all", "size", "all", "page", "keys"],
     "latch": ["count"],
     "barrier": ["status"],
     "allreduce": ["status"],
@@ -50,7 +50,7 @@ _WAITS = {
     "value": ("await",),
     "latch": ("await",),
     "barrier": ("await", "await-round"),
-    "queue": ("take", "receive"),
+    "queue": ("take", "receive", "take-many", "receive-many"),
     "semaphore": ("acquire",),
     "allreduce": ("reduce", "total", "allgather", "broadcast"),
     "tasks": ("await",),
@@ -73,6 +73,10 @@ _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("queue", "take"): "take",
     ("queue", "poll"): "poll",
     ("queue", "receive"): "receive",
+    ("queue", "take-many"): "take",
+    ("queue", "poll-many"): "poll",
+    ("queue", "receive-many"): "receive",
+    ("queue", "try-receive-many"): "bare lease",
     ("queue", "confirm"): "confirm",
     ("queue", "renew"): "renew",
     ("queue", "release"): "release",

@@ -12,6 +12,7 @@ from .._wire import frames
 from .._wire.primitives import bad_argument
 from .calls import UNANSWERED, UNSENT, Call
 from .debts import Debtor
+from .effect import HANDS_OUT_LEASE
 from .outcomes import had_no_effect
 from .procedures import Course, Debt, Procedures, RequestFailedError
 from .request import Request
@@ -24,7 +25,7 @@ RENEWAL_TICK = 0.25
 _LONGEST_TTL_MILLIS = 1 << 40
 _TRIES_FOR_TTL = 3
 _MOST_LONG_TERMS = 1 << 16
-_USAGE = {"acquire": "PERMITS [TTL_MILLIS]", "receive": "[TTL_MILLIS]"}
+_MOST_ITEMS = 10_000
 _LOST = (Status.LEASE_LOST, Status.EXPIRED)
 
 
@@ -68,7 +69,7 @@ class Lease:
         self.renews_at = (now + RENEW_EVERY) // RENEWAL_TICK * RENEWAL_TICK
 
     def grant(self) -> Any:
-        """A number, a number and an item, or None."""
+        """None, a number, a number and an item, or else a number, a list of items and the most that were wanted."""
         result = self.request.result
         return None if result is None or result.status else result.value
 
@@ -77,9 +78,12 @@ class Lease:
         return LeaseName(self.target, grant[0] if isinstance(grant, list) else grant)
 
     def debt(self, call: Call) -> Debt:
-        """For its item, which may have left its queue."""
-        number, item = self.grant()
-        return Debt(call, f"lease {number}", (item,))
+        """For its items, which may have left their queue."""
+        return Debt(call, f"lease {self.name().number}", self.items())
+
+    def items(self) -> tuple[object, ...]:
+        _, held, *most = self.grant()
+        return tuple(held) if most else (held,)
 
 
 class LeaseName(NamedTuple):
@@ -89,8 +93,7 @@ class LeaseName(NamedTuple):
     @staticmethod
     def in_call(request: Request[Any]) -> LeaseName:
         number = request.arguments[0] if request.arguments else None
-        is_number = hasattr(number, "__index__") and not hasattr(number, "__len__")
-        return LeaseName(frames.target_of(request.operation), number if is_number else None)
+        return LeaseName(frames.target_of(request.operation), number if _is_integer(number) else None)
 
 
 class HeldLeases(dict[LeaseName, Lease]):
@@ -188,23 +191,35 @@ class Leasing(Debtor):
                 yield
 
     def check_arguments(self) -> None:
-        effect = self.request.effect
-        usage = _USAGE.get(effect, "")
-        if not (effect == "acquire") <= len(self.request.arguments) <= len(usage.split()):
-            raise RequestFailedError(bad_argument(f"'{effect}' takes {usage or 'no arguments'}"))
+        effect, arguments = self.request.effect, self.request.arguments
+        required = ["PERMITS"] if effect == "acquire" else ["MOST"] if self.wants_many() else []
+        usage = required + ["[TTL_MILLIS]"] * (effect in HANDS_OUT_LEASE)
+        if not len(required) <= len(arguments) <= len(usage):
+            method = effect + "-many" * self.wants_many()
+            raise RequestFailedError(bad_argument(f"'{method}' takes {' '.join(usage) or 'no arguments'}"))
+        if self.wants_many() and not (_is_integer(arguments[0]) and 1 <= arguments[0] <= _MOST_ITEMS):
+            message = f"MOST must be an integer from 1 to {_MOST_ITEMS}, not {arguments[0]!r}"
+            raise RequestFailedError(bad_argument(message))
         self._ttl_millis()
+
+    def wants_many(self) -> bool:
+        return frames.describe(self.request.operation).endswith("-many")
+
+    def _amount(self) -> tuple[object, ...]:
+        """The argument that says how many permits or items it wants, if there is one."""
+        return self.request.arguments[: self.request.effect == "acquire" or self.wants_many()]
 
     def _new_lease(self) -> Lease:
         self.check_arguments()
         request = self.request
         method = {"acquire": "acquire", "poll": "try-receive"}.get(request.effect, "receive")
-        permits = request.arguments[:1] if method == "acquire" else ()
-        lease = Lease(frames.target_of(request.operation), method, permits + self._lost, self.procedures.now)
+        method += "-many" * self.wants_many()
+        lease = Lease(frames.target_of(request.operation), method, self._amount() + self._lost, self.procedures.now)
         lease.request.wait_limit_at = request.wait_limit_at
         return lease
 
     def _ttl_millis(self) -> int | None:
-        ttl = next(iter(self.request.arguments[self.request.effect == "acquire" :]), None)
+        ttl = next(iter(self.request.arguments[len(self._amount()) :]), None)
         if ttl is None or is_term(ttl):
             return ttl
         message = f"TTL_MILLIS must be an integer from 1 to {_LONGEST_TTL_MILLIS}, not {ttl!r}"
@@ -233,7 +248,7 @@ class HandOut(Leasing):
         lease = yield from self._ask_for_sure_grant()
         grant = self.value_of(lease.request)
         self._held.hand_out(lease)
-        return grant
+        return grant[:2] if isinstance(grant, list) else grant
 
     def wind_up(self) -> Course[None]:
         if self.lease is not None and (self.is_abandoned or self.request.error is not None):
@@ -298,6 +313,10 @@ class LettingGo(Leasing):
 
     def wind_up(self) -> Course[None]:
         return self.release("let-go")
+
+
+def _is_integer(argument: object) -> bool:
+    return hasattr(argument, "__index__") and not hasattr(argument, "__len__")
 
 
 def is_term(millis: object) -> bool:

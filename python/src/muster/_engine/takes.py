@@ -23,12 +23,12 @@ class Take(Leasing):
         while True:
             lease = yield from self.ask()
             if self.value_of(lease.request) is None:
-                return None
-            number, item = lease.grant()
+                return [] if self.wants_many() else None
+            number, taken, *_ = lease.grant()
             confirm = lease.confirm = lease.confirm or Call(frames.operation(lease.target, "confirm", (number,)))
             result = yield from self.make(confirm)
             if not result.status:
-                return item
+                return taken
             if result.status is not Status.LEASE_LOST:
                 raise RequestFailedError(self._with_item(outcomes.failure(self.request, result, confirm.retry)))
             if self.procedures.is_closing:
@@ -65,7 +65,8 @@ class Take(Leasing):
         self.procedures.owed[lease] = lease.debt(confirm)
         status = (yield from self.make(confirm)).status
         if not status:
-            self._put = self._put or Call(frames.operation(lease.target, "put", (lease.grant()[1],)))
+            method = "put-all" if self.wants_many() else "put"
+            self._put = self._put or Call(frames.operation(lease.target, method, lease.items()))
             self.procedures.owed[lease] = lease.debt(self._put)
             status = (yield from self.make(self._put)).status
         if not status or status in outcomes.NAMESPACE_IS_GONE or had_no_effect(confirm):
@@ -74,5 +75,5 @@ class Take(Leasing):
     def _with_item(self, error: MusterError) -> MusterError:
         """Only for a confirm whose outcome can never be learned. The client itself sees to any other's item."""
         if self.lease is not None and self.may_remove_item() and isinstance(error, OutcomeUnknownError):
-            error.items = (self.lease.grant()[1],)
+            error.items = self.lease.items()
         return error

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Iterable, Mapping
 
 from .._engine.effect import may_wait
 from .._engine.request import Request
-from .._handle import given
+from .._handle import given, several
 from .._objects import Merge
 from .._typing import TYPE_CHECKING, Any, Literal, Protocol
 from .worker import MAX_WRITES, operation
@@ -173,6 +173,9 @@ class ValueWriter(Writer):
 class QueueWriter(Writer):
     def put(self, item: object) -> None:
         self._write("put", item)
+
+    def put_all(self, items: Iterable[object]) -> None:
+        self._write("put-all", *several(items))
 
 
 class Contributor(Writer):

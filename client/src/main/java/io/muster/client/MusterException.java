@@ -1,5 +1,6 @@
 package io.muster.client;
 
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Secrets;
 import io.muster.protocol.Status;
 
@@ -11,7 +12,7 @@ public abstract sealed class MusterException extends RuntimeException
     private final Status status;
 
     MusterException(Status status, String message) {
-        super(Secrets.hiddenIn(message));
+        super(Secrets.hiddenIn(BuiltInMethods.explainRefusal(message)));
         this.status = status;
     }
 

@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import io.muster.protocol.NdArray;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,6 +42,15 @@ public final class SharedMap extends SharedObject {
 
     public CompletableFuture<@Nullable Object> getAsync(String key) {
         return read(Decoding::anything, "get", key);
+    }
+
+    /** Returns those of the keys that are there, with their values at one instant. */
+    public Map<String, Object> getAll(Collection<String> keys) {
+        return block(() -> getAllAsync(keys));
+    }
+
+    public CompletableFuture<Map<String, Object>> getAllAsync(Collection<String> keys) {
+        return read(Decoding::map, "get-all", keys.toArray());
     }
 
     /** Returns the key's vector of longs, or null. */

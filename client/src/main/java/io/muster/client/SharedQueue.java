@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,14 @@ public final class SharedQueue extends SharedObject {
         }
     }
 
+    /** Items that are held under one lease, and so are confirmed or released together. */
+    public record Items(List<Object> values, long lease) {
+        private static Items of(Object result) {
+            Item all = Item.of(result);
+            return new Items(Decoding.list(all.value), all.lease);
+        }
+    }
+
     SharedQueue(Caller caller, String name) {
         super(caller, "queue", name);
     }
@@ -26,6 +35,15 @@ public final class SharedQueue extends SharedObject {
 
     public CompletableFuture<Long> putAsync(Object item) {
         return change(Long.class::cast, "put", item);
+    }
+
+    /** Adds up to 10,000 items in their order, all or none, and returns how many there are. */
+    public long putAll(Collection<?> items) {
+        return block(() -> putAllAsync(items));
+    }
+
+    public CompletableFuture<Long> putAllAsync(Collection<?> items) {
+        return change(Long.class::cast, "put-all", items.toArray());
     }
 
     /** Removes the oldest item, waiting until there is one. A taker that dies then loses it, which {@link #receive} avoids. */
@@ -76,7 +94,52 @@ public final class SharedQueue extends SharedObject {
         return waitUpTo(limit, Item::of, () -> null, "receive");
     }
 
-    /** Removes a received item for good, or fails with {@code Status.LEASE_LOST}, as do the other calls on a lease. */
+    /** As {@link #take}, for the oldest free items. It waits only for the first, and stops at {@code most} or 1 MiB. */
+    public List<Object> takeMany(int most) {
+        return block(() -> takeManyAsync(most));
+    }
+
+    public CompletableFuture<List<Object>> takeManyAsync(int most) {
+        return waitFor(Decoding::list, "take-many", most);
+    }
+
+    /** As {@link #takeMany}, but returns an empty list if no item is free. */
+    public List<Object> pollMany(int most) {
+        return block(() -> pollManyAsync(most));
+    }
+
+    public CompletableFuture<List<Object>> pollManyAsync(int most) {
+        return change(Decoding::list, "poll-many", most);
+    }
+
+    /** As {@link #takeMany}, but returns an empty list if no item is free within {@code limit}. */
+    public List<Object> pollMany(int most, Duration limit) {
+        return block(() -> pollManyAsync(most, limit));
+    }
+
+    public CompletableFuture<List<Object>> pollManyAsync(int most, Duration limit) {
+        return waitUpTo(limit, Decoding::list, List::of, "take-many", most);
+    }
+
+    /** As {@link #receive()}, for the items that {@link #takeMany} would get. */
+    public Items receiveMany(int most) {
+        return block(() -> receiveManyAsync(most));
+    }
+
+    public CompletableFuture<Items> receiveManyAsync(int most) {
+        return waitFor(Items::of, "receive-many", most);
+    }
+
+    /** As {@link #receiveMany(int)}, or null if no item is free within {@code limit}. */
+    public @Nullable Items receiveMany(int most, Duration limit) {
+        return block(() -> receiveManyAsync(most, limit));
+    }
+
+    public CompletableFuture<@Nullable Items> receiveManyAsync(int most, Duration limit) {
+        return waitUpTo(limit, Items::of, () -> null, "receive-many", most);
+    }
+
+    /** Removes a lease's items for good, or fails with {@code Status.LEASE_LOST}, as do the other calls on a lease. */
     public void confirm(long lease) {
         block(() -> confirmAsync(lease));
     }
@@ -85,7 +148,7 @@ public final class SharedQueue extends SharedObject {
         return change(Decoding::nothing, "confirm", lease);
     }
 
-    /** Returns a received item to its place. */
+    /** Returns a lease's items to their places. */
     public void release(long lease) {
         block(() -> releaseAsync(lease));
     }

@@ -7,6 +7,7 @@ import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
 import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -66,7 +67,17 @@ public final class Task {
     }
 
     public QueueWriter queue(String name) {
-        return item -> call("queue", name, "put", item);
+        return new QueueWriter() {
+            @Override
+            public void put(Object item) {
+                call("queue", name, "put", item);
+            }
+
+            @Override
+            public void putAll(Collection<?> items) {
+                call("queue", name, "put-all", items.toArray());
+            }
+        };
     }
 
     /** An allreduce of sums, in which this task is the party with its own number. */
@@ -175,8 +186,10 @@ public final class Task {
         void set(@Nullable Object value);
     }
 
-    /** The write of a {@link SharedQueue}. */
+    /** The writes of a {@link SharedQueue}. */
     public interface QueueWriter {
         void put(Object item);
+
+        void putAll(Collection<?> items);
     }
 }

@@ -150,8 +150,10 @@ class PublishedTracesTest {
     }
 
     private static Object value(String word) {
-        if (word.contains(",")) {
-            return Stream.of(word.split(",")).map(PublishedTracesTest::value).toList();
+        if (word.contains(",") || word.contains("+")) {
+            return Stream.of(word.split(word.contains(",") ? "," : "\\+"))
+                    .map(PublishedTracesTest::value)
+                    .toList();
         }
         String[] parts = word.split("=", 2);
         return switch (parts[0]) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** What clients, ports and tools know of the built-in types without asking a group: their names, and which methods wait. */
@@ -23,12 +25,18 @@ public final class BuiltInMethods {
             "value", Set.of("await"),
             "latch", Set.of("await"),
             "barrier", Set.of("await", "await-round"),
-            "queue", Set.of("take", "receive"),
+            "queue", Set.of("take", "receive", "take-many", "receive-many"),
             "semaphore", Set.of("acquire"),
             "allreduce", Set.of("reduce", "total", "allgather", "broadcast"),
             "tasks", Set.of("await"));
 
     private static final Map<String, Set<String>> CLIENTS_OWN_WAITS = Map.of("tasks", Set.of("claim", "finish"));
+
+    /** Each is a type and a method. */
+    public static final Set<String> SINCE_VERSION_7 =
+            Set.of("map get-all", "queue put-all", "queue receive-many", "queue try-receive-many");
+
+    private static final Pattern UNKNOWN_METHOD = Pattern.compile("type '([^']+)' has no method '([^']+)'");
 
     private static final Set<String> NAMES_OF_WAITS =
             WAITS.values().stream().flatMap(Set::stream).collect(Collectors.toUnmodifiableSet());
@@ -47,6 +55,14 @@ public final class BuiltInMethods {
     public static boolean mayWait(String type, String method) {
         return isWait(type, method)
                 || CLIENTS_OWN_WAITS.getOrDefault(type, Set.of()).contains(method);
+    }
+
+    /** Release 0.6.0 knows nothing of version 7's methods, and until the raise a group must refuse them in its words. */
+    public static String explainRefusal(String message) {
+        Matcher unknown = UNKNOWN_METHOD.matcher(message);
+        return unknown.find() && SINCE_VERSION_7.contains(unknown.group(1) + " " + unknown.group(2))
+                ? unknown.replaceFirst(Versions.needsRaise("the method '$2' of type '$1'"))
+                : message;
     }
 
     public static boolean isReceipt(CallView call) {

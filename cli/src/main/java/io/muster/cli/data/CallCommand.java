@@ -39,11 +39,12 @@ import picocli.CommandLine.Parameters;
         footer = {
             "  counter    get, set, add, get-and-add, compare-and-set, claim",
             "  map        get, put, put-if-absent, set, remove, compare-and-set, size, all,",
-            "             page, merge, merge-all, merge-and-get",
+            "             get-all, page, keys, merge, merge-all, merge-and-get",
             "  latch      init, count-down, count, await",
             "  barrier    await, arrive, await-round, status, abort",
             "  value      get, set, compare-and-set, await",
-            "  queue      put, take, poll, peek, size, receive, confirm, renew, release",
+            "  queue      put, take, poll, peek, size, receive, confirm, renew, release,",
+            "             put-all, take-many, poll-many, receive-many",
             "  semaphore  init, acquire, release, renew, available",
             "  allreduce  reduce, contribute, allgather, broadcast, total, keep-from,",
             "             status, abort",
@@ -268,7 +269,7 @@ public final class CallCommand implements Callable<Integer> {
 
     /** A lease without a term would be released as this command ends. */
     private void giveTerm(List<@Nullable Object> arguments) {
-        int place = method.equals("acquire") ? 1 : 0;
+        int place = method.equals("receive") ? 0 : 1;
         if (arguments.size() == place + 1 && arguments.getLast() == null) {
             arguments.removeLast();
         }

@@ -54,6 +54,11 @@ public interface SinceVersion7 {
         return isSinceVersion7();
     }
 
+    /** Before, queues had no {@code put-all}, so a task's call of it was staged with room only for its own bytes. */
+    default boolean forecastsPutAll() {
+        return isSinceVersion7();
+    }
+
     /** Before, a run's history kept neither outages nor hold-ups, and the log did not tell a long outage from a clock's step. */
     default boolean recordsOutages() {
         return isSinceVersion7();

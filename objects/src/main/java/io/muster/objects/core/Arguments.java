@@ -48,6 +48,11 @@ public final class Arguments {
         return in.hasMore();
     }
 
+    /** For a run of arguments of any length, in which a null does not count as left out. */
+    public boolean isAtEnd() {
+        return !in.hasMore();
+    }
+
     public long integer(String name) {
         expect(name, Values.LONG);
         return in.signed();

@@ -66,6 +66,14 @@ public final class ItemList {
         return oldest == null ? null : oldest.item;
     }
 
+    /** From the oldest to the one that is now the newest. */
+    public Iterator<Object> iterator() {
+        return Stream.iterate(oldest, link -> link.next)
+                .limit(size)
+                .map(link -> link.item)
+                .iterator();
+    }
+
     public Object removeFirst() {
         Link first = Objects.requireNonNull(oldest);
         oldest = first.next;
@@ -80,8 +88,8 @@ public final class ItemList {
 
     /** Adds a record for each item, which is a blob for {@link #add}. */
     public RecordRuns saveTo(RecordRuns records, int tag) {
-        Iterator<Link> links = Stream.iterate(oldest, link -> link.next).iterator();
-        return records.add(tag, size, (out, index) -> out.blob(StoredValues.result(links.next().item)));
+        Iterator<Object> items = iterator();
+        return records.add(tag, size, (out, index) -> out.blob(StoredValues.result(items.next())));
     }
 
     /** A saved queue, which alone keeps alive as many bytes as the supplier says by then. */

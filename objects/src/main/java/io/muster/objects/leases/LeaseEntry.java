@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param key what its client calls it, or null if an earlier release granted it
  * @param waiter its parked call while it waits, and then 0
  * @param number 0 while it waits
- * @param amount how many items or permits it is for
+ * @param amount how many permits it is for, or which items, as {@link LiveQueue} counts them
  * @param expiry on the group's clock
  * @param hasTerm whether its holder chose the expiry, which automatic renewals must then leave alone
  */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -63,6 +64,11 @@ final class LeaseTable {
     @Nullable
     LeaseEntry withNumber(long number) {
         return granted.get(number);
+    }
+
+    /** The lowest number above this one that a lease has, or {@link Long#MAX_VALUE}. */
+    long numberAfter(long number) {
+        return Objects.requireNonNullElse(granted.higherKey(number), Long.MAX_VALUE);
     }
 
     @Nullable

@@ -4,6 +4,7 @@ import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
@@ -16,15 +17,20 @@ import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -32,23 +38,32 @@ import org.jspecify.annotations.Nullable;
 
 /** A queue whose items leave only when their receivers confirm them. Any other end of a lease returns its item to its place. */
 public final class LiveQueue extends Lessor {
+    public static final String PUT_ALL = "put-all";
+
     public static final DeclaredType TYPE = new DeclaredType(
-            LeaseCalls.QUEUE,
-            () -> new LiveQueue(new ItemList()),
-            Map.ofEntries(
-                    Map.entry("put", GROWS),
-                    Map.entry("size", READS),
-                    Map.entry("peek", READS),
-                    Map.entry("receive", SHRINKS),
-                    Map.entry("try-receive", SHRINKS),
-                    Map.entry("renew", SHRINKS),
-                    Map.entry("release", SHRINKS),
-                    Map.entry(LeaseCalls.LET_GO, SHRINKS),
-                    Map.entry("confirm", SHRINKS),
-                    Map.entry("confirm-take", SHRINKS),
-                    Map.entry("confirm-poll", SHRINKS)));
+                    LeaseCalls.QUEUE,
+                    () -> new LiveQueue(new ItemList()),
+                    Map.ofEntries(
+                            Map.entry("put", GROWS),
+                            Map.entry("size", READS),
+                            Map.entry("peek", READS),
+                            Map.entry("receive", SHRINKS),
+                            Map.entry("try-receive", SHRINKS),
+                            Map.entry("renew", SHRINKS),
+                            Map.entry("release", SHRINKS),
+                            Map.entry(LeaseCalls.LET_GO, SHRINKS),
+                            Map.entry("confirm", SHRINKS),
+                            Map.entry("confirm-take", SHRINKS),
+                            Map.entry("confirm-poll", SHRINKS)))
+            .withMethodsSince(7, Map.of(PUT_ALL, GROWS, "receive-many", SHRINKS, "try-receive-many", SHRINKS));
 
     private static final long MAX_BYTES = 2L << 30;
+
+    /** A lease on many items stops here, but always has one. */
+    private static final int MOST_LEASED_BYTES = 1 << 20;
+
+    /** The amount of a lease on one item. That of a lease on up to MOST items is this plus MOST. */
+    private static final int ONE_ITEM = 1;
 
     /** What an item is charged beside its length. */
     private static final int BYTES_PER_ITEM = 48;
@@ -69,12 +84,14 @@ public final class LiveQueue extends Lessor {
 
     private long confirmedHeapBytes;
 
-    /** Items are first handed out in their order, so the number of an item's first lease is its place. */
+    /** Items are first handed out in their order, so the number under which an item is first leased is its place. */
     private record Item(long place, Object stored) {
         void write(ByteWriter out) {
             out.varint(place).blob(StoredValues.result(stored));
         }
     }
+
+    private record Loan(int count, long length) {}
 
     /** The items that have been handed out at least once. */
     private static final class HandedOut {
@@ -82,7 +99,7 @@ public final class LiveQueue extends Lessor {
 
         final NavigableSet<Item> returned;
 
-        /** By the numbers of their leases. */
+        /** By the numbers of their leases. A lease's further items take the numbers after its own, which no lease then gets. */
         final NavigableMap<Long, Item> leased;
 
         long resultBytes;
@@ -114,6 +131,46 @@ public final class LiveQueue extends Lessor {
         return out.array();
     }
 
+    /** The result {@code [NUMBER, ITEMS, MOST]}. By MOST, a named client's rerun tells whether a record is its own call's. */
+    private static byte[] numbered(long number, Collection<Item> items, long most) {
+        ByteWriter head = CommonResults.begin(32).u8(Values.LIST).varint(3);
+        head.u8(Values.LONG).signed(number).u8(Values.LIST).varint(items.size());
+        byte[] tail = new ByteWriter().u8(Values.LONG).signed(most).toArray();
+        int length = items.stream()
+                .mapToInt(item -> StoredValues.resultLength(item.stored) - 1)
+                .sum();
+        ByteWriter out = new ByteWriter(head.size() + length + tail.length).raw(head.array(), 0, head.size());
+        items.forEach(item -> StoredValues.write(item.stored, out));
+        return out.raw(tail).array();
+    }
+
+    /** The room that a task's {@code put-all} will take, or 0 if it will be refused. */
+    public static long roomToPutAll(ByteReader arguments, LogRules rules) {
+        try {
+            return roomFor(itemsIn(new Arguments(PUT_ALL, arguments)), rules);
+        } catch (Refusal | MalformedException ignored) {
+            return 0;
+        }
+    }
+
+    private static List<byte[]> itemsIn(Arguments arguments) {
+        List<byte[]> items = new ArrayList<>();
+        while (!arguments.isAtEnd()) {
+            if (items.size() == LeaseCalls.MOST_ITEMS) {
+                throw new Refusal(Status.TOO_LARGE, "one call puts at most " + LeaseCalls.MOST_ITEMS + " items");
+            }
+            items.add(arguments.presentValue("VALUE"));
+        }
+        return items;
+    }
+
+    /** Waiters may be given them all at once, and pay for none. */
+    private static long roomFor(List<byte[]> items, LogRules rules) {
+        return items.stream()
+                .mapToLong(item -> rules.footprint(BYTES_PER_ITEM + HEAP_BYTES_PER_ENTRY + item.length))
+                .sum();
+    }
+
     @Override
     public ObjectType type() {
         return TYPE;
@@ -124,6 +181,7 @@ public final class LiveQueue extends Lessor {
         Arguments arguments = new Arguments(call);
         switch (call.method()) {
             case "put" -> put(arguments, call);
+            case PUT_ALL -> putAll(arguments, call);
             case "size" -> {
                 arguments.end();
                 call.complete(size());
@@ -134,6 +192,8 @@ public final class LiveQueue extends Lessor {
             }
             case "receive" -> receive(true, arguments, call);
             case "try-receive" -> receive(false, arguments, call);
+            case "receive-many" -> receiveMany(true, arguments, call);
+            case "try-receive-many" -> receiveMany(false, arguments, call);
             case "renew" -> renew(arguments, call);
             case "release" -> release(arguments, call);
             case LeaseCalls.LET_GO -> letGo(arguments, call);
@@ -157,27 +217,76 @@ public final class LiveQueue extends Lessor {
     private void put(Arguments arguments, Invocation call) {
         byte[] item = arguments.presentValue("VALUE");
         arguments.end();
-        if (fresh.resultBytes() + handedOut.resultBytes + item.length + BYTES_PER_ITEM * (size() + 1) > MAX_BYTES) {
-            throw new Refusal(Status.TOO_LARGE, "a queue holds at most 2 GiB");
-        }
+        requireWithinLimit(1, item.length);
         call.reserve(BYTES_PER_ITEM + item.length);
         fresh.add(item);
         serve(call);
         call.complete(size());
     }
 
+    private void putAll(Arguments arguments, Invocation call) {
+        List<byte[]> items = itemsIn(arguments);
+        requireWithinLimit(
+                items.size(), items.stream().mapToLong(item -> item.length).sum());
+        call.reserveFootprint(roomFor(items, call.rules()));
+        items.forEach(fresh::add);
+        serve(call);
+        call.complete(size());
+    }
+
+    private void requireWithinLimit(int count, long length) {
+        if (fresh.resultBytes() + handedOut.resultBytes + length + BYTES_PER_ITEM * (size() + count) > MAX_BYTES) {
+            throw new Refusal(Status.TOO_LARGE, "a queue holds at most 2 GiB");
+        }
+    }
+
     private void receive(boolean mayWait, Arguments arguments, Invocation call) {
         UUID key = newKey(arguments);
         endAfterLostGrant(arguments, call);
-        Object item = oldestFree();
-        if (item != null) {
-            call.reserveLoan(StoredValues.resultLength(item), !leases.hasGrants());
+        lend(key, ONE_ITEM, mayWait, call);
+    }
+
+    private void receiveMany(boolean mayWait, Arguments arguments, Invocation call) {
+        UUID key = newKey(arguments);
+        long most = arguments.integer("MOST", 1, LeaseCalls.MOST_ITEMS);
+        endAfterLostGrant(arguments, call);
+        lend(key, ONE_ITEM + most, mayWait, call);
+    }
+
+    private void lend(UUID key, long amount, boolean mayWait, Invocation call) {
+        Loan loan = nextLoan(amount);
+        if (loan.count > 0) {
+            call.reserveLoan(loan.length, !leases.hasGrants());
         }
-        if (item != null || mayWait) {
-            request(key, 1, call);
+        if (loan.count > 0 || mayWait) {
+            request(key, amount, call);
         } else {
             call.complete(CommonResults.NULL);
         }
+        if (amount > ONE_ITEM) { // Lending is how a full queue drains, so this is no reason to refuse.
+            call.chargeUnforeseen((long) HEAP_BYTES_PER_ENTRY * loan.count);
+        }
+    }
+
+    /** The oldest free items, as many as a lease of this amount gets. */
+    private Loan nextLoan(long amount) {
+        Iterator<Item> returned = handedOut.returned.iterator();
+        Iterator<Object> younger = fresh.iterator();
+        int count = 0;
+        long length = 0;
+        while (count < Math.max(1, amount - ONE_ITEM) && (returned.hasNext() || younger.hasNext())) {
+            int next = StoredValues.resultLength(returned.hasNext() ? returned.next().stored : younger.next());
+            if (count > 0 && length + next > MOST_LEASED_BYTES) {
+                break;
+            }
+            count++;
+            length += next;
+        }
+        return new Loan(count, length);
+    }
+
+    private SortedMap<Long, Item> itemsOf(long number) {
+        return handedOut.leased.subMap(number, leases.numberAfter(number));
     }
 
     /** The item moves to the record of a named client's call. Without a lease, the record says why there was none. */
@@ -213,10 +322,13 @@ public final class LiveQueue extends Lessor {
 
     private void confirm(LeaseEntry lease, Context context) {
         leases.remove(lease);
-        Object item = Objects.requireNonNull(handedOut.leased.remove(lease.number())).stored;
-        handedOut.resultBytes -= StoredValues.resultLength(item);
-        handedOut.heapBytes -= ItemList.heapBytesOf(item);
-        confirmedHeapBytes += ItemList.heapBytesOf(item);
+        SortedMap<Long, Item> items = itemsOf(lease.number());
+        for (Item item : items.values()) {
+            handedOut.resultBytes -= StoredValues.resultLength(item.stored);
+            handedOut.heapBytes -= ItemList.heapBytesOf(item.stored);
+            confirmedHeapBytes += ItemList.heapBytesOf(item.stored);
+        }
+        items.clear();
         if (handedOut.size() == 0) {
             handedOut = HandedOut.NONE;
         }
@@ -231,21 +343,30 @@ public final class LiveQueue extends Lessor {
     @Override
     void handOut(LeaseEntry lease) {
         makeTables();
-        handedOut.leased.put(
-                lease.number(),
-                handedOut.returned.isEmpty()
-                        ? counted(lease.number(), fresh.removeFirst())
-                        : handedOut.returned.pollFirst());
+        long last = lease.number() + nextLoan(lease.amount()).count - 1;
+        for (long number = lease.number(); number <= last; number++) {
+            handedOut.leased.put(
+                    number,
+                    handedOut.returned.isEmpty()
+                            ? counted(number, fresh.removeFirst())
+                            : handedOut.returned.pollFirst());
+        }
+        startAbove(last);
     }
 
     @Override
     void takeBack(LeaseEntry lease) {
-        handedOut.returned.add(Objects.requireNonNull(handedOut.leased.remove(lease.number())));
+        SortedMap<Long, Item> items = itemsOf(lease.number());
+        handedOut.returned.addAll(items.values());
+        items.clear();
     }
 
     @Override
     byte[] resultOfGrant(long number) {
-        return numbered(number, Objects.requireNonNull(handedOut.leased.get(number)).stored);
+        long amount = Objects.requireNonNull(leases.withNumber(number)).amount();
+        return amount == ONE_ITEM
+                ? numbered(number, Objects.requireNonNull(handedOut.leased.get(number)).stored)
+                : numbered(number, itemsOf(number).values(), amount - ONE_ITEM);
     }
 
     private HandedOut makeTables() {

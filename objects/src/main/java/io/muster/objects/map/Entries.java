@@ -15,6 +15,7 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -187,6 +188,17 @@ abstract class Entries implements LiveObject {
             }
             return page.asResult();
         });
+    }
+
+    static byte[] resultOf(SortedMap<Key, Object> entries) {
+        MapPage page = new MapPage(entries.size(), MAX_ALL_BYTES, true);
+        entries.forEach((key, value) -> {
+            if (!page.visit(key, value)) {
+                throw new Refusal(
+                        Status.TOO_LARGE, "these " + entries.size() + " entries are over 16 MiB: ask for fewer");
+            }
+        });
+        return page.asResult();
     }
 
     final byte[] page(@Nullable Key after, int limit) {

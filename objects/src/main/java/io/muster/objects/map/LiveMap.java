@@ -24,6 +24,8 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,23 +33,24 @@ import org.jspecify.annotations.Nullable;
 /** The methods of a map. It extends its contents rather than holding them, to save each map an object. */
 public final class LiveMap extends Entries implements Forecast.Source {
     public static final DeclaredType TYPE = new DeclaredType(
-            "map",
-            LiveMap::new,
-            Map.ofEntries(
-                    entry("get", READS),
-                    entry("size", READS),
-                    entry("all", READS),
-                    entry("page", READS),
-                    entry("keys", READS),
-                    entry("remove", SHRINKS),
-                    entry("put", GROWS),
-                    entry("put-if-absent", GROWS),
-                    entry("set", GROWS),
-                    entry("compare-and-set", GROWS),
-                    entry("merge", GROWS),
-                    entry("merge-all", GROWS),
-                    entry("merge-and-get", GROWS)),
-            CombinedMerges.COMBINER);
+                    "map",
+                    LiveMap::new,
+                    Map.ofEntries(
+                            entry("get", READS),
+                            entry("size", READS),
+                            entry("all", READS),
+                            entry("page", READS),
+                            entry("keys", READS),
+                            entry("remove", SHRINKS),
+                            entry("put", GROWS),
+                            entry("put-if-absent", GROWS),
+                            entry("set", GROWS),
+                            entry("compare-and-set", GROWS),
+                            entry("merge", GROWS),
+                            entry("merge-all", GROWS),
+                            entry("merge-and-get", GROWS)),
+                    CombinedMerges.COMBINER)
+            .withMethodsSince(7, Map.of("get-all", READS));
 
     @Override
     public ObjectType type() {
@@ -156,6 +159,7 @@ public final class LiveMap extends Entries implements Forecast.Source {
                 arguments.end();
                 call.complete(all());
             }
+            case "get-all" -> call.complete(getAll(arguments));
             case "keys" -> {
                 Key after = arguments.hasMore() ? arguments.key("AFTER") : null;
                 long limit = arguments.hasMore() ? arguments.integer("LIMIT", 1, Long.MAX_VALUE) : 0;
@@ -170,6 +174,18 @@ public final class LiveMap extends Entries implements Forecast.Source {
             }
             default -> throw TYPE.noSuchMethod(call);
         }
+    }
+
+    private byte[] getAll(Arguments arguments) {
+        SortedMap<Key, Object> found = new TreeMap<>();
+        while (!arguments.isAtEnd()) {
+            Key key = arguments.key("KEY");
+            Object value = get(key);
+            if (value != null) {
+                found.put(key, value);
+            }
+        }
+        return resultOf(found);
     }
 
     private byte[] put(Invocation call, Arguments arguments) {

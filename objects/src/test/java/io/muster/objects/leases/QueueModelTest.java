@@ -8,11 +8,14 @@ import io.muster.objects.values.FakeHost.Reply;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Compares a queue, which is often rebuilt from its parts, with two plain lists. */
@@ -27,12 +30,17 @@ class QueueModelTest {
 
     private static final class Taker {
         final int id;
+
+        /** 0 if it asks for a single item. */
+        final long most;
+
         final Reply reply;
         long expiry;
         boolean hasTerm;
-        Long item;
+        List<Long> held = List.of();
 
-        Taker(int id, Reply reply, long expiry) {
+        Taker(int id, long most, Reply reply, long expiry) {
+            this.most = most;
             this.id = id;
             this.reply = reply;
             this.expiry = expiry;
@@ -44,7 +52,7 @@ class QueueModelTest {
         for (long step = 0; step < 20_000; step++) {
             boolean isFilling = step / 500 % 2 == 0;
             switch (random.nextInt(isFilling ? 0 : 1, 10)) {
-                case 0 -> put(step);
+                case 0 -> put(10 * step);
                 case 1, 2 -> receive();
                 case 3 -> queue.advance(500L * random.nextInt(12));
                 case 4 -> queue.reload();
@@ -57,14 +65,40 @@ class QueueModelTest {
         assertThat(lastNumber - handedOut.size()).as("items handed out again").isGreaterThan(500);
     }
 
+    @Test
+    void manyItemsArePutAllOrNone() {
+        assertThat(queue.send("put-all", 1, null, 3).status()).isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(queue.send(
+                                "put-all",
+                                Collections.nCopies(LeaseCalls.MOST_ITEMS + 1, 1)
+                                        .toArray())
+                        .status())
+                .isEqualTo(Status.TOO_LARGE);
+        assertThat(queue.call("size")).isEqualTo(0L);
+    }
+
+    @Test
+    void aLeaseOnManyItemsStopsAtAMebibyteButAlwaysHasOne() {
+        queue.call("put-all", new byte[2 << 20], new byte[400 << 10], new byte[400 << 10], new byte[400 << 10]);
+        assertThat(IntStream.of(1, 2, 3).mapToObj(id -> ((List<?>) queue.call("receive-many", key(id), 9)).get(1)))
+                .extracting(held -> ((List<?>) held).size())
+                .containsExactly(1, 2, 1);
+    }
+
     private void put(long item) {
-        items.add(item);
-        assertThat(queue.call("put", item)).isEqualTo((long) items.size());
+        boolean isSingle = random.nextBoolean();
+        List<Long> added = LongStream.range(item, item + (isSingle ? 1 : random.nextInt(5)))
+                .boxed()
+                .toList();
+        items.addAll(added);
+        assertThat(queue.call(isSingle ? "put" : "put-all", added.toArray())).isEqualTo((long) items.size());
     }
 
     private void receive() {
         lastKey++;
-        takers.add(new Taker(lastKey, queue.send("receive", key(lastKey)), queue.now() + LeaseCalls.TERM_MILLIS));
+        long most = random.nextBoolean() ? 0 : random.nextInt(1, 5);
+        Reply reply = most == 0 ? queue.send("receive", key(lastKey)) : queue.send("receive-many", key(lastKey), most);
+        takers.add(new Taker(lastKey, most, reply, queue.now() + LeaseCalls.TERM_MILLIS));
     }
 
     /** The lease may have ended, or be yet to begin. */
@@ -75,7 +109,7 @@ class QueueModelTest {
         Status status = (term == null ? queue.send(method, key(id)) : queue.send(method, key(id), term)).status();
         if (taker == null) {
             assertThat(status).isEqualTo(Status.LEASE_LOST);
-        } else if (taker.item == null && (term != null || method.equals("confirm"))) {
+        } else if (taker.held.isEmpty() && (term != null || method.equals("confirm"))) {
             assertThat(status).isEqualTo(Status.FAILED);
         } else {
             assertThat(status).isEqualTo(Status.OK);
@@ -85,7 +119,7 @@ class QueueModelTest {
 
     private void follow(String method, Taker taker, Long term) {
         if (method.equals("confirm")) {
-            items.remove(taker.item);
+            items.removeAll(taker.held);
         }
         if (!method.equals("renew")) {
             taker.expiry = 0;
@@ -99,18 +133,24 @@ class QueueModelTest {
         List<Long> free = new ArrayList<>(items);
         for (Taker taker : List.copyOf(takers)) {
             if (taker.expiry > queue.now()) {
-                free.remove(taker.item);
-            } else if (takers.remove(taker) && taker.item == null) {
+                free.removeAll(taker.held);
+            } else if (takers.remove(taker) && taker.held.isEmpty()) {
                 assertThat(taker.reply.status()).isEqualTo(Status.LEASE_LOST);
             }
         }
         for (Taker taker : takers) {
-            if (taker.item == null && !free.isEmpty()) {
-                taker.item = free.remove(0);
-                handedOut.add(taker.item);
-                assertThat(taker.reply.value()).isEqualTo(List.of(++lastNumber, taker.item));
+            if (taker.held.isEmpty() && !free.isEmpty()) {
+                taker.held = free.stream().limit(Math.max(1, taker.most)).toList();
+                free.removeAll(taker.held);
+                handedOut.addAll(taker.held);
+                assertThat(taker.reply.value())
+                        .isEqualTo(
+                                taker.most == 0
+                                        ? List.of(lastNumber + 1, taker.held.get(0))
+                                        : List.of(lastNumber + 1, taker.held, taker.most));
+                lastNumber += taker.held.size();
             }
-            assertThat(taker.reply.isWaiting()).isEqualTo(taker.item == null);
+            assertThat(taker.reply.isWaiting()).isEqualTo(taker.held.isEmpty());
         }
         assertThat(queue.call("size")).isEqualTo((long) items.size());
         assertThat(queue.call("peek")).isEqualTo(free.isEmpty() ? null : free.get(0));

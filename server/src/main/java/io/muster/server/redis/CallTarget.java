@@ -17,7 +17,8 @@ record CallTarget(int typeAt, String type, String method) {
     static final String KEYWORD = "muster.call";
 
     private static final Set<String> OPTIONS = Set.of("namespace", "client", "seq", "waitlimit");
-    private static final Set<String> TAKING_ITEMS = Set.of("take", "poll", "receive");
+    private static final Set<String> TAKING_ITEMS =
+            Set.of("take", "poll", "receive", "take-many", "poll-many", "receive-many");
 
     /** Null if the command has too few words. */
     static @Nullable CallTarget of(byte[][] words) {
@@ -49,6 +50,9 @@ record CallTarget(int typeAt, String type, String method) {
     /** Why it cannot be called with CLIENT and SEQ, or without them. Null if it can. */
     @Nullable
     String objection(boolean isNumbered) {
+        if (takes() && method.endsWith(LeaseCalls.MANY)) {
+            return "the Redis port hands out one item at a time: for '" + method + "', use one of Muster's clients";
+        }
         if (!isNumbered) {
             return takes() && LeaseOrder.confirms(method)
                     ? "'" + method + "' needs a number, or its item would be lost with its reply: write MUSTER.CALL"

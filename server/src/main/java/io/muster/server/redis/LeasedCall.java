@@ -200,18 +200,25 @@ final class LeasedCall {
         call(order.namedConfirm(number), (status, result) -> {
             isSearching = isFinishing = false;
             boolean isEmpty = status == Status.OK && result.peek() == Values.NULL;
+            boolean isOfOtherCall = status == Status.OK && !isEmpty && !isNumberAndItem(result.duplicate());
             if (status == Status.OK && !isEmpty && List.of(number).contains(readNumber(result))) {
                 forgetLease();
             }
             release(() -> {});
             if (status == Status.LEASE_LOST) {
                 request();
+            } else if (isOfOtherCall) {
+                fail(Status.CONFLICT, "this CLIENT and SEQ were already a different call");
             } else if (isEmpty && !order.isPoll()) {
                 fail(Status.WAIT_LIMIT, "the wait limit passed");
             } else {
                 end(status, result);
             }
         });
+    }
+
+    private static boolean isNumberAndItem(ByteReader record) {
+        return record.u8() == Values.LIST && record.varint() == 2;
     }
 
     private void call(SideCall.Content content, BiConsumer<Status, ByteReader> then) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
@@ -112,7 +113,7 @@ public final class ValueText {
 
     /** As {@link #parse}, for the argument at this index of a method. */
     public static @Nullable Object parseArgument(String type, String method, int index, String text) {
-        if (index == 0 && isAlwaysText(type, method, text)) {
+        if ((index == 0 || method.equals("get-all")) && isAlwaysText(type, method, text)) {
             return text;
         }
         boolean isExpectedValue = method.equals("compare-and-set")
@@ -140,7 +141,8 @@ public final class ValueText {
 
     /** The same, unless the method has gathered values in a list or a map of its own, which nobody writes back. */
     public static String formatResult(String type, String method, @Nullable Object result) {
-        boolean isStoredValue = STORING_VALUES.contains(type) && !method.equals("receive");
+        boolean isStoredValue =
+                STORING_VALUES.contains(type) && !method.equals("receive") && !method.endsWith(LeaseCalls.MANY);
         return !isStoredValue && (result instanceof List || result instanceof Map)
                 ? JsonText.line(toJson(result))
                 : format(result);

@@ -59,6 +59,13 @@ class MethodTraitsTest {
                 .containsExactlyInAnyOrderElementsOf(declared);
     }
 
+    @Test
+    void clientsKnowWhichMethodsNeedVersion7() {
+        assertThat(BuiltInTypes.all().stream()
+                        .flatMap(type -> type.versions().keySet().stream().map(method -> type.name() + " " + method)))
+                .containsExactlyInAnyOrderElementsOf(BuiltInMethods.SINCE_VERSION_7);
+    }
+
     @ParameterizedTest
     @MethodSource("table")
     void theProtocolAndTheNodesKnowItsTraits(Row row) {

@@ -4,6 +4,7 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.map.KeyShapes;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Footprint;
@@ -100,6 +101,9 @@ final class PieceRoom {
     private long growthOf(Write write, @Nullable CheckedKeys checked) {
         CallView call = write.view();
         ObjectType type = typeOf(call);
+        if (LiveQueue.TYPE.equals(type) && write.method().equals(LiveQueue.PUT_ALL) && rules.forecastsPutAll()) {
+            return LiveQueue.roomToPutAll(call.arguments(), rules);
+        }
         if (type == null || type.combiner() == null) {
             return 0;
         }

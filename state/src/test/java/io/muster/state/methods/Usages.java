@@ -12,6 +12,7 @@ import io.muster.objects.tasks.Haste;
 import io.muster.objects.tasks.Setback;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -80,8 +81,8 @@ final class Usages {
         add("put put-if-absent set", "to a sum", TERMS, s -> List.of(summedKey(s), s.payload()));
         add("put merge", "to a named key", NAMES, s -> List.of(s.payload(), 1));
         add("compare-and-set", "", VALUES, s -> Arrays.asList(s.key(), null, s.payload()));
-        add("get remove", "of a value", VALUES, s -> List.of(storedKey(s)));
-        add("get remove", "of a sum", TERMS, s -> List.of(summedKey(s)));
+        add("get get-all remove", "of a value", VALUES, s -> List.of(storedKey(s)));
+        add("get get-all remove", "of a sum", TERMS, s -> List.of(summedKey(s)));
         add("size all keys", "", NAMES, s -> after(s.prepare("put", s.payload(), 1)));
         add("page", "", TERMS, s -> after(summedKey(s), s.key(), 2));
         for (String op : List.of("sum", "max")) {
@@ -164,6 +165,14 @@ final class Usages {
         type = "queue";
         add("put", "", VALUES, s -> List.of(s.payload()));
         add("put", "for a waiter", VALUES, s -> after(s.prepare("receive", s.leaseKey()), s.payload()));
+        add("put-all", "", VALUES, s -> List.of(s.payload(), s.payload(), s.payload()));
+        add("put-all", "for a waiter", NONE, s -> after(s.prepare("receive-many", s.leaseKey(), 50), fiftyItems()));
+        add(
+                "receive-many try-receive-many",
+                "of items",
+                NONE,
+                s -> after(s.prepare("put-all", fiftyItems()), s.leaseKey(), 50));
+        add("receive-many try-receive-many", "of nothing", NONE, s -> List.of(s.leaseKey(), 50));
         add("size peek", "", VALUES, s -> after(s.prepare("put", s.payload())));
         add("receive try-receive", "of an item", VALUES, s -> after(s.prepare("put", s.payload()), s.leaseKey()));
         add("receive try-receive", "of nothing", NONE, s -> List.of(s.leaseKey()));
@@ -171,6 +180,10 @@ final class Usages {
             s.prepare("put", s.payload());
             return after(s.prepare("receive", s.leaseKey()), s.leaseKey());
         });
+    }
+
+    private static Object[] fiftyItems() {
+        return Collections.nCopies(50, 7).toArray();
     }
 
     private void ofSemaphore() {

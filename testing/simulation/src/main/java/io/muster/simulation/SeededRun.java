@@ -24,6 +24,7 @@ import io.muster.simulation.workload.AbandonedBackups;
 import io.muster.simulation.workload.BulkRounds;
 import io.muster.simulation.workload.Crowds;
 import io.muster.simulation.workload.LeaseContests;
+import io.muster.simulation.workload.ManyItems;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
 import io.muster.simulation.workload.Reruns;
@@ -61,10 +62,14 @@ public final class SeededRun {
     /** So has the draw of a cluster that the previous release founded. */
     private static final long UPGRADE_SALT = 607L << 32;
 
+    /** And the calls on many items. */
+    private static final long MANY_ITEMS_SALT = 931L << 32;
+
     private final World world;
     private final Dice dice;
     private final Dice leasesDice;
     private final Dice upgradeDice;
+    private final Dice manyItemsDice;
     private final boolean finishesUpgrade;
     private final boolean hasLeases;
     private final boolean endsWithRestore;
@@ -93,6 +98,7 @@ public final class SeededRun {
         this.dice = world.newDice();
         leasesDice = new Dice(seed + LEASES_SALT);
         hasLeases = leasesDice.chance(0.25) != otherWay;
+        manyItemsDice = new Dice(seed + MANY_ITEMS_SALT);
         setup = Setup.draw(dice);
         upgradeDice = new Dice(seed + UPGRADE_SALT);
         boolean beginsAtPreviousVersion = upgradeDice.chance(0.4) && backup == null;
@@ -330,6 +336,9 @@ public final class SeededRun {
             workloads.add(new LeaseContests(cluster, leasesDice));
         } else if (leasesDice.chance(0.15)) {
             workloads.add(new BulkRounds(cluster, setup, leasesDice));
+        }
+        if (manyItemsDice.chance(0.25)) {
+            workloads.add(new ManyItems(cluster, manyItemsDice));
         }
     }
 

@@ -32,7 +32,7 @@ public enum MethodEffect {
 
     static {
         READ.isOf("counter", "get");
-        READ.isOf("map", "get", "size", "all", "page", "keys");
+        READ.isOf("map", "get", "get-all", "size", "all", "page", "keys");
         READ.isOf("latch", "count");
         READ.isOf("barrier", "status");
         READ.isOf("allreduce", "status");
@@ -49,9 +49,9 @@ public enum MethodEffect {
         ANONYMOUS_ARRIVAL.isOf("barrier", "arrive");
         NAMED_ARRIVAL.isOf("allreduce", "reduce", "allgather", "broadcast");
         WORK.isOf("tasks", "claim", "hold", "part", "finish");
-        TAKE.isOf("queue", "take");
-        POLL.isOf("queue", "poll");
-        RECEIVE.isOf("queue", "receive");
+        TAKE.isOf("queue", "take", "take-many");
+        POLL.isOf("queue", "poll", "poll-many");
+        RECEIVE.isOf("queue", "receive", "receive-many");
         CONFIRM.isOf("queue", "confirm");
         RENEW.isOf("queue", "renew");
         RELEASE.isOf("queue", "release");

@@ -43,12 +43,12 @@ public class LeaseRequest extends Handler {
 
     /** The result is the object's: the lease's number, or a list of that and the item. */
     public void granted(OwnLease granted, Object result, long now) {
-        succeed(result);
+        succeed(result instanceof List<?> withItems ? withItems.subList(0, 2) : result);
     }
 
     /** A success means that a poll found no item. */
     public void notGranted(Result result, long now) {
-        end(result);
+        end(result.isOk() ? Result.of(terms.nothing(), 1) : result);
     }
 
     public void stillWaiting(long now) {}
@@ -59,10 +59,12 @@ public class LeaseRequest extends Handler {
         asked.atRenewal = this::stillWaiting;
         Call.Listener onAnswer = (result, then) -> answered(asked, result, then);
         lease = asked;
+        String many = terms.most() == 0 ? "" : LeaseCalls.MANY;
+        Object[] forItems = terms.most() == 0 ? new Object[] {asked.key} : new Object[] {asked.key, terms.most()};
         call = switch (terms.effect()) {
             case ACQUIRE -> leases.call(asked, onAnswer, "acquire", withLastGrant(asked.key, terms.permits()));
-            case POLL -> leases.call(asked, onAnswer, "try-receive", asked.key);
-            default -> leases.call(asked, onAnswer, "receive", withLastGrant(asked.key));
+            case POLL -> leases.call(asked, onAnswer, "try-receive" + many, forItems);
+            default -> leases.call(asked, onAnswer, "receive" + many, withLastGrant(forItems));
         };
         call.waits = terms.effect() != MethodEffect.POLL;
         call.waitLimitAt = request.waitLimitAt;

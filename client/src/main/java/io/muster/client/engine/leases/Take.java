@@ -15,7 +15,7 @@ public final class Take extends LeaseRequest {
     private final UnwantedItems unwanted;
     private @Nullable Confirming confirming;
 
-    private record Confirming(OwnLease lease, Object item, Call call) {}
+    private record Confirming(OwnLease lease, Object grant, Call call) {}
 
     public Take(Request<?> request, LeaseTerms terms, OpenRequests open, OwnLeases leases, UnwantedItems unwanted) {
         super(request, terms, open, leases);
@@ -30,21 +30,21 @@ public final class Take extends LeaseRequest {
 
     @Override
     public void granted(OwnLease lease, Object result, long now) {
-        Object item = ((List<?>) result).get(1);
-        Call call = leases.call(lease, (answer, then) -> confirmed(lease, item, answer, then), "confirm", lease.number);
+        Call call =
+                leases.call(lease, (answer, then) -> confirmed(lease, result, answer, then), "confirm", lease.number);
         call.outlastsClose = true;
         leases.stopRenewing(lease); // A renewal would get there no sooner.
-        confirming = new Confirming(lease, item, call);
+        confirming = new Confirming(lease, result, call);
     }
 
-    private void confirmed(OwnLease lease, Object item, Result result, long now) {
+    private void confirmed(OwnLease lease, Object grant, Result result, long now) {
         confirming = null;
         if (result.isOk()) {
-            succeed(item);
+            succeed(((List<?>) grant).get(1));
         } else if (result.status() == Status.LEASE_LOST) {
             ask(now);
         } else if (result.isInDoubt()) {
-            fail(carrying(item, result.failure()));
+            fail(carrying(terms.itemsOf(grant), result.failure()));
         } else {
             leases.release(lease, now);
             end(result);
@@ -56,7 +56,7 @@ public final class Take extends LeaseRequest {
         if (confirming == null) {
             return stopAsking(now);
         } else if (confirming.call.mayHaveHappened()) {
-            unwanted.putBackAfter(confirming.call, confirming.item);
+            unwanted.putBackAfter(confirming.call, terms.itemsOf(confirming.grant));
         } else {
             calls.remove(confirming.call);
             leases.release(confirming.lease, now);
@@ -69,9 +69,9 @@ public final class Take extends LeaseRequest {
         return confirming != null && confirming.call.mayHaveHappened();
     }
 
-    /** For an item that the client will not put back. */
-    public static MusterException carrying(Object item, MusterException failure) {
+    /** For items that the client will not put back. */
+    public static MusterException carrying(List<Object> items, MusterException failure) {
         String message = failure.getMessage() + ". The error holds the item, which may have left the queue";
-        return new OutcomeUnknownException(failure.status(), message, List.of(item));
+        return new OutcomeUnknownException(failure.status(), message, items);
     }
 }

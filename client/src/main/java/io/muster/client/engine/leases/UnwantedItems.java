@@ -10,6 +10,7 @@ import io.muster.client.engine.calls.Result;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +22,18 @@ public final class UnwantedItems {
     private final Calls calls;
     private final Set<Item> items = new LinkedHashSet<>(0);
 
+    /** What one take got. */
     private static final class Item {
         final String queue;
-        final Object value;
+        final List<Object> values;
 
         /** Null while the client is still trying. */
         @Nullable
         String problem;
 
-        Item(String queue, Object value) {
+        Item(String queue, List<Object> values) {
             this.queue = queue;
-            this.value = value;
+            this.values = values;
         }
     }
 
@@ -48,13 +50,14 @@ public final class UnwantedItems {
     }
 
     /** Takes over the confirm, which is under way. */
-    void putBackAfter(Call confirm, Object value) {
-        Item item = new Item(confirm.body.current().object, value);
+    void putBackAfter(Call confirm, List<Object> values) {
+        Item item = new Item(confirm.body.current().object, values);
         items.add(item);
         confirm.listener = (result, now) -> {
             if (result.isOk()) {
                 Call put = Call.generated(
-                        Operations.of(LeaseCalls.QUEUE, item.queue, "put", value),
+                        Operations.of(
+                                LeaseCalls.QUEUE, item.queue, values.size() == 1 ? "put" : "put-all", values.toArray()),
                         (answer, then) -> ended(item, answer.isOk(), answer));
                 put.outlastsClose = true;
                 calls.add(put);
@@ -79,7 +82,7 @@ public final class UnwantedItems {
                 "the client is closed, but may have failed to put back items that it took for callers who had given up. "
                         + "The error holds them (queue '" + first.queue + "': "
                         + Objects.requireNonNullElse(first.problem, whyUnanswered) + ")",
-                items.stream().map(item -> item.value).toList());
+                items.stream().flatMap(item -> item.values.stream()).toList());
     }
 
     private void ended(Item item, boolean isInQueue, Result result) {

@@ -127,11 +127,11 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
     private void confirmed(Result result, long now) {
         // After these two the item stays in its queue, or is with the run that has gone further.
         boolean isRefused = result.status() == Status.NO_ROOM || result.status() == Status.SUPERSEDED;
-        Object item = endConfirm();
+        List<Object> items = endConfirm();
         if (result.status() == Status.LEASE_LOST) {
             receiveAgain(now);
-        } else if (item != null && result.isInDoubt() && !isRefused) {
-            fail(Take.carrying(item, result.failure()));
+        } else if (items != null && result.isInDoubt() && !isRefused) {
+            fail(Take.carrying(items, result.failure()));
             abandon(now);
         } else {
             settle(result, now);
@@ -150,9 +150,11 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
         List<?> recorded = (List<?>) result.value();
         long number = recorded == null ? NO_LEASE : (Long) recorded.get(0);
         giveBackAllBut(number, now);
-        if (recorded != null && recorded.size() > 2) { // Release 0.6.0's record of an item that went back to its queue.
-            String message = "an earlier run made a receive in place of " + request.describe()
-                    + ", and its item went back to the queue: give this worker a new name";
+        if (recorded != null && !terms.fits(recorded)) {
+            String message = recorded.size() == 2 || recorded.get(2) instanceof Long
+                    ? "an earlier run asked for another number of items in place of " + request.describe()
+                    : "an earlier run made a receive in place of " + request.describe() // It was of release 0.6.0.
+                            + ", and its item went back to the queue: give this worker a new name";
             end(new Result(Status.DIVERGED, message));
             place.leave(Place.Use.UNUSED, now);
             return;
@@ -162,16 +164,16 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
         } else if (result.isOk() && terms.effect() != MethodEffect.POLL) {
             end(new Result(Status.WAIT_LIMIT, "no item came within the wait limit"));
         } else {
-            end(result);
+            super.notGranted(result, now);
         }
         place.leaveAfter(result, now);
     }
 
-    /** Returns the item, if the confirm that was under way may have removed it. */
-    private @Nullable Object endConfirm() {
+    /** Returns the items, if the confirm that was under way may have removed them. */
+    private @Nullable List<Object> endConfirm() {
         boolean isInDoubt = outlastsClose();
         isConfirming = false;
-        return isInDoubt ? ((List<?>) Objects.requireNonNull(numberAndItem)).get(1) : null;
+        return isInDoubt ? terms.itemsOf(Objects.requireNonNull(numberAndItem)) : null;
     }
 
     private void giveBackAllBut(long confirmedNumber, long now) {
@@ -190,16 +192,16 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
 
     @Override
     public MusterException giveUp(String why, long now) {
-        Object item = endConfirm();
+        List<Object> items = endConfirm();
         MusterException failure = super.giveUp(why, now);
-        return item == null ? failure : Take.carrying(item, failure);
+        return items == null ? failure : Take.carrying(items, failure);
     }
 
     @Override
     public boolean abandon(long now) {
-        Object item = endConfirm();
-        if (item != null) {
-            untold.keepForCloser(place, item);
+        List<Object> items = endConfirm();
+        if (items != null) {
+            untold.keepForCloser(place, items);
         }
         giveBackAllBut(NO_LEASE, now);
         place.leave(Place.Use.IN_DOUBT, now);

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The items of a named client's takes that were cancelled in their confirms. No error has reached their callers. */
 public final class UntoldItems {
-    private final Map<Place, Object> items = new LinkedHashMap<>(0);
+    private final Map<Place, List<Object>> items = new LinkedHashMap<>(0);
 
-    /** The closer gets the item, unless the place has had an outcome by then. */
-    void keepForCloser(Place place, Object item) {
+    /** The closer gets the items, unless the place has had an outcome by then. */
+    void keepForCloser(Place place, List<Object> taken) {
         items.keySet().removeIf(Place::isSettled);
-        items.put(place, item);
+        items.put(place, taken);
     }
 
     /** What the closer must be told. */
@@ -27,6 +27,6 @@ public final class UntoldItems {
                         Status.NO_ANSWER,
                         "the client is closed, but takes that were cancelled and never repeated may have removed items. "
                                 + "The error holds them",
-                        List.copyOf(items.values()));
+                        items.values().stream().flatMap(List::stream).toList());
     }
 }
