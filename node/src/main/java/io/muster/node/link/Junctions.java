@@ -38,8 +38,8 @@ public final class Junctions {
     private final Pathfinder pathfinder;
     private final Int2ObjectMap<Way> waysBack = new Int2ObjectOpenHashMap<>();
     private final Int2LongMap calledAt = new Int2LongOpenHashMap();
-    /** For each primary, the peers whose calls this node has passed on to it. */
-    private final Int2ObjectMap<IntSet> callers = new Int2ObjectOpenHashMap<>();
+    /** For each peer, the nodes whose calls or pulls this one has passed on to it, and the way back to each. */
+    private final Int2ObjectMap<Int2ObjectMap<Way>> callers = new Int2ObjectOpenHashMap<>();
 
     private final Int2LongMap repliedAt = new Int2LongOpenHashMap();
     /** The homes whose replies were on a link that then broke. */
@@ -79,10 +79,9 @@ public final class Junctions {
                 mayLackReplies.add((int) home);
             }
         });
-        IntSet affected = callers.remove(peer);
+        Int2ObjectMap<Way> affected = callers.remove(peer);
         if (affected != null) {
-            affected.forEach(
-                    caller -> peers.begin(caller, Lane.DATA, Topic.LINK_CLOSED).varint(peer));
+            affected.forEach((caller, back) -> tellLinkClosed(caller, back, peer));
         }
     }
 
@@ -205,14 +204,14 @@ public final class Junctions {
                 laneBytes = CallSection.read(in).laneBytes();
                 int next = forwarding.hopAfter(self);
                 if (forwarding.way().first() == self && next == forwarding.destination()) {
-                    callers.computeIfAbsent(next, _ -> new IntOpenHashSet()).add(forwarding.sender());
+                    callersOf(next).put(forwarding.sender(), Way.DIRECT);
                 }
             }
             case PULL -> {
                 PullMessage message = PullMessage.read(in);
                 message.writeHead(forwarding.write(peers.begin(forwarding.hopAfter(self), laneOf(message), Topic.VIA)));
                 peers.writeBlob(message.body());
-                warnIfLost(forwarding);
+                warnIfLost(forwarding, message.verb() == PullMessage.Verb.ASK);
                 return;
             }
             case REPLIES -> {
@@ -249,14 +248,27 @@ public final class Junctions {
                         : peers.begin(next, Peers.laneFor(bytes), Topic.VIA));
     }
 
-    /** The sender has no link of its own whose closing would tell it. */
-    private void warnIfLost(ForwardingHeader forwarding) {
+    /** The sender has no link of its own whose closing would tell it. One that asks also hears if the link closes later. */
+    private void warnIfLost(ForwardingHeader forwarding, boolean asks) {
         int next = forwarding.hopAfter(self);
-        if (next == forwarding.destination() && isLost(next)) {
-            int first = forwarding.way().first();
-            Way back = Way.between(self, forwarding.sender(), first, first);
-            begin(forwarding.sender(), back, Lane.DATA, Topic.LINK_CLOSED).varint(next);
+        if (next != forwarding.destination()) {
+            return;
         }
+        int first = forwarding.way().first();
+        Way back = Way.between(self, forwarding.sender(), first, first);
+        if (isLost(next)) {
+            tellLinkClosed(forwarding.sender(), back, next);
+        } else if (asks) {
+            callersOf(next).put(forwarding.sender(), back);
+        }
+    }
+
+    private Int2ObjectMap<Way> callersOf(int peer) {
+        return callers.computeIfAbsent(peer, _ -> new Int2ObjectOpenHashMap<>());
+    }
+
+    private void tellLinkClosed(int node, Way way, int peer) {
+        begin(node, way, Lane.DATA, Topic.LINK_CLOSED).varint(peer);
     }
 
     private static Lane laneOf(PullMessage message) {

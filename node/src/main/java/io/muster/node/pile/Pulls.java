@@ -117,6 +117,9 @@ public final class Pulls {
 
         boolean linkHasClosed;
 
+        /** When a link first closed, if the node has not been heard since, or 0. Another way that is closed too earns it no more time. */
+        long firstClosedAt;
+
         /** When the data lane first said that the request is no longer being served, or 0. */
         long answeredAt;
 
@@ -223,7 +226,8 @@ public final class Pulls {
         for (Asking pull : List.copyOf(asking.values())) {
             if (!pull.linkHasClosed && hasLostLink.test(pull)) {
                 pull.linkHasClosed = true;
-                pull.silentSince = clock.now();
+                pull.firstClosedAt = pull.firstClosedAt == 0 ? clock.now() : pull.firstClosedAt;
+                pull.silentSince = pull.firstClosedAt;
                 junctions.doubt(pull.node);
                 check(pull);
             }
@@ -292,7 +296,7 @@ public final class Pulls {
     }
 
     private void onHeard(Asking pull, PullMessage message) {
-        pull.silentSince = 0;
+        pull.silentSince = pull.firstClosedAt = 0;
         pull.linkHasClosed = false;
         switch (message.verb()) {
             case ANSWER -> end(pull, message.body());

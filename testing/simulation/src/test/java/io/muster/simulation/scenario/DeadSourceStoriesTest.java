@@ -11,6 +11,8 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A home dies between its offer and its total, and must not cost the others a pull's whole patience, let alone two.
@@ -29,6 +31,17 @@ class DeadSourceStoriesTest extends PileStory {
     @Test
     void aJunctionSaysThatTheHomeBehindItHasDied() {
         assertOthersWaitAtMost(900, behind::crash, behind, elsewhere);
+    }
+
+    /** By the later news, the primary's way to the home has changed too, and that must not begin the wait again. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 150})
+    void alsoIfItHearsOfTheDeathAfterItHasPassedThePullOn(int newsMillis) {
+        Runnable death = () -> {
+            world.after(newsMillis * MILLISECOND, network.hold(oneWay(behind, junction))::heal);
+            behind.crash();
+        };
+        assertOthersWaitAtMost(newsMillis + 400, death, behind, elsewhere);
     }
 
     @Test
