@@ -413,8 +413,8 @@ public final class Node {
 
     /** Any turn may bring the next tick forward. */
     public long millisUntilTick() {
-        return Math.max(
-                1, Math.min(ticker.nextAt() - clock.now(), Math.ceilDiv(pileSender.nanosUntilDue(), 1_000_000)));
+        long millis = Math.min(ticker.nextAt(), groups.dueAt()) - clock.now();
+        return Math.max(1, Math.min(millis, Math.ceilDiv(pileSender.nanosUntilDue(), 1_000_000)));
     }
 
     /** Hands over this node's primaries and sends its clients elsewhere. */

@@ -5,7 +5,7 @@ package io.muster.node.env;
  * gossip for a while rests: it ticks only at every second heartbeat, and so sends only those.
  */
 public final class Ticker {
-    private static final long BUSY_MILLIS = 10;
+    public static final long BUSY_MILLIS = 10;
     private static final long REST_AFTER_MILLIS = 2000;
 
     private final NodeClock clock;

@@ -391,6 +391,9 @@ public final class GroupReplica implements ReplicaView {
         if (primary != null && !isBusy()) {
             callsServed += primary.serveReads(state()) + lazyState().takeCallsServed();
         }
+        if (primary != null && !isBusy()) {
+            primary.noteDue(state());
+        }
         if (applier.takeCommitNotice()) {
             replica.saveCommit();
             if (primary != null) {

@@ -2,6 +2,7 @@ package io.muster.node.replica;
 
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
+import io.muster.node.env.Ticker;
 import io.muster.node.flow.FollowerOffers;
 import io.muster.node.flow.MemoryBudget;
 import io.muster.node.flow.RoundLeftovers;
@@ -80,6 +81,9 @@ final class Primary {
     private long auditedIndex;
     private long nextClockCheckAt;
 
+    /** When a limit or a timer of the group runs out, if that is before the node's next tick. */
+    private long dueAt = Long.MAX_VALUE;
+
     private record Reads(long round, long index, byte[] bytes, int offset, int length) {}
 
     Primary(NodeView view, Store store, ReplicaOutbox outbox, NodeBudget budget, GroupReplica group, Leader leader) {
@@ -100,7 +104,11 @@ final class Primary {
     }
 
     boolean hasWork() {
-        return proposer.hasWork() || !reads.isEmpty() || !retries.isEmpty();
+        return proposer.hasWork() || !reads.isEmpty() || !retries.isEmpty() || dueAt != Long.MAX_VALUE;
+    }
+
+    long dueAt() {
+        return dueAt;
     }
 
     /** The bytes are kept, and must not change. */
@@ -177,6 +185,23 @@ final class Primary {
     void propose() {
         raiseGroup();
         proposer.propose();
+        if (view.now() >= dueAt && mayLogTime()) {
+            proposer.proposeGathered();
+        }
+        dueAt = Long.MAX_VALUE;
+    }
+
+    /** Ticks alone would make a wait limit of a few milliseconds three times as long. */
+    void noteDue(GroupState state) {
+        long left = state.view().millisUntilDue() - (view.now() - proposer.lastProposalAt());
+        dueAt = left > 0 && left < Ticker.BUSY_MILLIS && mayLogTime() ? view.now() + left : Long.MAX_VALUE;
+    }
+
+    /** An entry that is still to be applied brings a later time by itself. */
+    private boolean mayLogTime() {
+        return group.appliedIndex() == group.replica.log().lastIndex()
+                && leader.acceptsProposals()
+                && !view.trial().isOn();
     }
 
     /** Only an entry can raise a group's version, and reads wait for that, as they may be of the new version's methods. */

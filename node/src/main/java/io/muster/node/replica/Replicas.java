@@ -72,6 +72,7 @@ public final class Replicas implements ReplicaKeeper {
     private final BulkWindow bulkWindow;
     private @Nullable GroupLoader loader;
     private long nextLookForCopiesAt;
+    private long dueAt = Long.MAX_VALUE;
 
     public Replicas(NodeView view, Store store, ReplicaOutbox outbox, NodeBudget budget, Executor followerThread) {
         this.view = view;
@@ -351,12 +352,20 @@ public final class Replicas implements ReplicaKeeper {
 
     /** Its second: primaries apply calls and answer them. */
     public void serve() {
+        dueAt = Long.MAX_VALUE;
         for (int i = 0; i < active.size(); i++) { // A split adds to the list.
             GroupReplica group = active.get(i);
             if (!group.retired && group.isPrimary()) {
                 group.apply();
+                Primary primary = group.primary();
+                dueAt = primary == null ? dueAt : Math.min(dueAt, primary.dueAt());
             }
         }
+    }
+
+    /** When a primary needs a turn, unless a tick will do. As of the last turn. */
+    public long dueAt() {
+        return dueAt;
     }
 
     /** Its last. Returns whether any group has more to apply. */

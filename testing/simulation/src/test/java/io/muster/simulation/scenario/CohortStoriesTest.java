@@ -66,6 +66,16 @@ class CohortStoriesTest extends CombiningStory {
     }
 
     @Test
+    void aShortWaitLimitPassesBetweenTheNodesTicks() {
+        Muster hasty = clientOnlyOf(a).muster().withWaitLimit(Duration.ofMillis(5));
+        valueOf(hasty.counter("connected").getAsync());
+        for (int phase = 0; phase < 10; phase++) {
+            world.runFor(phase * MILLISECOND);
+            within(15 * MILLISECOND, hasty.barrier("alone", 2).awaitAsync()::isCompletedExceptionally);
+        }
+    }
+
+    @Test
     void aWaitThatWasGivenUpIsNotWaitedForInTheNextRound() {
         Muster hasty = namedOn(b, WORKERS).muster().withWaitLimit(Duration.ofMillis(5));
         CompletableFuture<?> wait = hasty.barrier("step", WORKERS).awaitAsync();
