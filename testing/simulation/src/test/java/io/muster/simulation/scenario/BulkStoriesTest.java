@@ -107,6 +107,7 @@ class BulkStoriesTest extends CombiningStory {
 
     @Test
     void smallEntriesFollowALargeOneOnItsLaneUntilItHasArrived() {
+        world.runFor(SECOND); // The directory's own entries take the same link.
         SimulatedClient client = clientOnlyOf(a);
         resultOf(client.call(ADD));
         Cut slow = network.hold(oneWay(a, b).and(BulkStoriesTest::isBulk));
