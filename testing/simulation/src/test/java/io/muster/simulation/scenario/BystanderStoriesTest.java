@@ -80,6 +80,7 @@ class BystanderStoriesTest extends Story {
     @Test
     void soCanOneThatMetAStrayWhichHeldNothing() {
         add(3);
+        world.runFor(3 * SECOND); // A folder that no peer has met can be replaced without starting over.
         strangers = network.drop(between(bystander, b));
         wipe(bystander);
         bystander.start();
