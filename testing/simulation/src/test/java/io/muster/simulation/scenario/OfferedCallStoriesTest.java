@@ -142,9 +142,13 @@ class OfferedCallStoriesTest extends CombiningStory {
         var third = put(last);
         world.runFor(1500 * MILLISECOND);
         assertThat(counted(CALLS_PULLED)).isBetween(1L, (long) QUEUED_BYTES / BYTES);
+        // After a small call they are pulled one at a time. Those that are pulled at once may arrive in any order.
+        clientOnlyOf(d).call(ADD);
+        world.runFor(5 * MILLISECOND);
         uncommitted.heal();
 
         assertThat(resultsOf(second)).contains(11L).doesNotContainAnyElementsOf(resultsOf(first));
+        assertThat(resultsOf(first)).anyMatch(place -> (Long) place > 6);
         assertThat((Long) valueOf(third)).isLessThan(9);
         assertThat(counted(CALLS_PULLED)).isEqualTo(11);
     }
