@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_PULLED;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +10,14 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.cluster.SimulatedNetwork.Packet;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,15 +47,33 @@ class PullTurnStoriesTest extends PileStory {
     @Test
     void totalsThatNeverComeHoldUpOtherGroupsOnlyBriefly() {
         SimulatedClient worker = workers(1, this::clientOnlyOf, c).getFirst();
-        Cut totals = holdTotalsBesideSmallCalls(c);
-        List<Answer> merges = mergeIntoEachGroup(worker);
+        SimulatedClient neighbour = clientOnlyOf(b);
+        assertAllSucceed(callEachGroup(neighbour, "counter", "add", 1));
+        Cut totals = network.hold(andAllBehind(totalsFrom(c)));
+        List<Answer> merges = together(() -> mergeIntoEachGroup(worker));
         for (int i = 0; i < 18; i++) {
             world.runFor(20 * MILLISECOND);
-            var _ = callEachGroup(worker, "counter", "add", 1);
+            var _ = callEachGroup(neighbour, "counter", "add", 1);
+            if (i == 0) {
+                assertThat(counted(COMBINED_CALLS_PULLED)).isLessThan(GROUPS);
+            }
         }
+        assertThat(counted(COMBINED_CALLS_RESENT)).isZero();
         assertThat(counted(COMBINED_CALLS_PULLED)).isEqualTo(GROUPS);
         totals.heal();
         assertAllSucceed(merges);
+    }
+
+    /** As on a real connection. If later packets passed a total, they would prove it lost, and it would be pulled again. */
+    private static Predicate<Packet> andAllBehind(Predicate<Packet> first) {
+        Set<Packet> lanes = new HashSet<>();
+        return packet -> {
+            Packet lane = new Packet(packet.from(), packet.to(), packet.lane(), null);
+            if (first.test(packet)) {
+                lanes.add(lane);
+            }
+            return lanes.contains(lane);
+        };
     }
 
     private Cut holdTotalsBesideSmallCalls(Machine home) {
