@@ -156,7 +156,14 @@ public final class Outliers {
             }
             case UPLOADS -> uploads.read(in);
             case WAS_DOWN -> troubles.readAbsence(peer, in);
-            default -> heard.put(peer, Testimony.read(in));
+            default -> hear(peer, Testimony.read(in));
+        }
+    }
+
+    private void hear(int neighbour, Testimony testimony) {
+        heard.put(neighbour, testimony);
+        if (clock.now() >= warmAt) {
+            score.loss.hear(neighbour, testimony.bare());
         }
     }
 

@@ -19,6 +19,7 @@ final class OwnScore {
     private static final long FIRST_HOLD_MILLIS = 5_000;
     private static final long LONGEST_HOLD_MILLIS = 600_000;
 
+    final PacketLoss loss = new PacketLoss();
     private final LastingLateness lasting = new LastingLateness();
     private double badPeriods;
     private int lagMillis;
@@ -61,6 +62,7 @@ final class OwnScore {
         long load = isHeard && isDelayedAtItsUsualLoad(heard, stalledPercent, bytes) ? 0 : bytes;
         boolean isExcused = Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
         boolean hasLasted = lasting.goesOn(isHeard ? bare(heard) : Score.PROMPT, stalledPercent, isExcused);
+        hasLasted |= loss.goesOn(stalledPercent, isExcused || !isHeard);
         long bulk = Math.max(bytes, formerBytes); // A testimony may be about the period before.
         formerBytes = bytes;
         boolean lags = hasLasted || (isHeard && (isLate(heard, stalledPercent) || isThin(heard, sent, bulk)));
