@@ -43,4 +43,4 @@ def test_the_page_on_forests(run):
 
 
 def test_the_page_on_tasks(run):
-    assert output_of(python("-c", examples("docs/tasks.md"))).strip() == "90"
+    assert output_of(python("-c", examples("docs/tasks.md"))).split() == ["90", "21253400"]

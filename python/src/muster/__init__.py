@@ -16,7 +16,7 @@ from ._leases import reaping as _reaping  # noqa: F401  # A process may adopt st
 from ._namespaces import Namespace, NamespaceLimits, Namespaces
 from ._objects import Allreduce, Barrier, Counter, Latch, Map, Object, Page, Queue, Semaphore, Value
 from ._release import RELEASE as __version__  # noqa: F401
-from ._tasks import Task, Tasks
+from ._tasks import Task, Tasks, Team
 from ._typing import TYPE_CHECKING
 from ._wire.vectors import Sparse, SparseArray
 
@@ -50,6 +50,7 @@ __all__ = [
     "Status",
     "Task",
     "Tasks",
+    "Team",
     "Value",
 ]
 

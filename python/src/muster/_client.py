@@ -17,7 +17,7 @@ from ._handle import Asyncio, Blocking, Form, Handle, checked_deadline, millis, 
 from ._namespaces import Namespace, Namespaces
 from ._objects import Objects
 from ._session import Session
-from ._tasks import Tasks
+from ._tasks import Tasks, Team
 from ._tasks.worker import Terms
 from ._typing import TYPE_CHECKING, Literal, cast
 from ._wire import frames, primitives
@@ -126,26 +126,59 @@ class BaseClient(Objects[Form]):
         holder: str | None = None,
         overlap: bool = False,
         job: str | None = None,
+        limit: float | None = None,
     ) -> Tasks[Form]:
         """The tasks numbered from 0 to `count` - 1. A set is done once, so give each level or round its own name.
 
         Args:
             lease: How many seconds a silent worker keeps its tasks. A live worker's client renews the lease.
-            batch: How many tasks to claim at a time, up to 1,000. Each still finishes by itself.
+            batch: How many tasks to claim at a time, up to 1,000. With `overlap`, tiny ones finish together.
             duplicates: Whether idle workers may run the slowest tasks again, before their leases have lapsed.
             max_attempts: The set is aborted when a task has failed this many times. Default: 10.
             holder: What `status` calls this worker. Default: the client's name, or else HOST/PID.
-            overlap: Takes the next task as soon as the home node holds the last one's large sums, so that far fewer
-                totals are logged. A task may then miss the writes of this worker's earlier ones.
+            overlap: Takes the next task as soon as the home node holds the last one's large sums, or at once after a
+                tiny task of a batch. A task may then miss the writes of this worker's earlier ones.
             job: Describes all that decides the tasks' results. The set refuses workers with another than its first's.
+            limit: After so many seconds of a loop, the worker begins no task and stops waiting for the others.
         """
         if max_attempts is not None and max_attempts < 1:
             raise ValueError(f"a task needs at least one attempt, not {max_attempts}")
         if not isinstance(job, (str, type(None))):
             raise TypeError(f"job must be a str, not a {type(job).__name__}")
         holder = holder or self._session.driver().engine.settings.client_name or ""
-        terms = Terms(count, millis(lease) or 0, batch, duplicates, max_attempts or 0, holder, overlap, job)
+        terms = Terms(count, millis(lease) or 0, batch, duplicates, max_attempts or 0, holder, overlap, job, limit)
         return Tasks(self, name, terms, isinstance(self, Client))
+
+    def team(
+        self,
+        name: str,
+        parts: int,
+        *,
+        room: int = 1,
+        lease: float = 10.0,
+        duplicates: bool = True,
+        max_attempts: int | None = None,
+        holder: str | None = None,
+        overlap: bool = False,
+        job: str | None = None,
+    ) -> Team[Form]:
+        """One worker's place in a team, whose tasks stay with their holders. The other options are those of `tasks`.
+
+        Args:
+            parts: How many parts the data has, up to 8,192. Each level has one task for each.
+            room: How many parts this worker can hold at a time, up to 1,000.
+        """
+        levels = self.tasks(
+            name,
+            parts,
+            lease=lease,
+            duplicates=duplicates,
+            max_attempts=max_attempts,
+            holder=holder,
+            overlap=overlap,
+            job=job,
+        )
+        return Team(self, name, levels._terms, room, isinstance(self, Client))
 
     @remote
     def ready(self) -> Request[None]:

@@ -63,7 +63,15 @@ def without_secrets(text: str) -> str:
     return re.sub(_TOKEN, lambda found: found[1] + "*" * len(found[2]), text)
 
 
-_SINCE_VERSION_7 = ("map get-all", "queue put-all", "queue receive-many", "queue try-receive-many")
+_SINCE_VERSION_7 = (
+    "map get-all",
+    "queue put-all",
+    "queue receive-many",
+    "queue try-receive-many",
+    "tasks vacate",
+    "tasks forfeit",
+    "tasks handover",
+)
 _NEEDS_RAISE = (
     "the method '{1}' of type '{0}' needs version 7, and the cluster is at version 6: run release 0.7.0 on every node, "
     "and then `muster upgrade finish`"

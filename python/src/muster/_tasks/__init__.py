@@ -2,5 +2,6 @@
 
 from .sets import Tasks
 from .task import Task
+from .teams import Team
 
-__all__ = ["Task", "Tasks"]
+__all__ = ["Task", "Tasks", "Team"]

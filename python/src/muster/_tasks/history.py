@@ -38,9 +38,9 @@ class Trail:
             for count in list(history)[:-_MOST_SIZES]:
                 history.pop(count, None)
 
-    def hint(self, batch: int) -> object:
-        """For a claim of so many tasks, or None in a loop's first set."""
-        return None if self._wanted is None else array("q", self._wanted[: batch + _SPARE_HINTS])
+    def wishes(self, batch: int) -> tuple[object, ...]:
+        """The last arguments of a claim of so many tasks: a hint, which is None in a loop's first set."""
+        return (None if self._wanted is None else array("q", self._wanted[: batch + _SPARE_HINTS]),)
 
     def granted(self, batch: int, tasks: tuple[int, ...]) -> None:
         """The set takes a hint's tasks in order, so those that it passed over have gone to others."""

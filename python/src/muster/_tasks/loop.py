@@ -41,7 +41,8 @@ class Loop:
 
     def open(self) -> None:
         """Only inside the worker's span, so that all can tell if it is left without being closed."""
-        self._renewals.add(self.worker)
+        for holder in self.worker.holders():
+            self._renewals.add(holder)
         if self._program is not None:
             self._program.loops.add(self.worker)
 
@@ -55,6 +56,7 @@ class Loop:
         if self._lost_write is not None:  # The set may be done before its abort arrives.
             raise DidNotHappenError(Status.ABORTED, f"the tasks were aborted: {self._lost_write}")
         if index is None:
+            yield from self.worker.take_handover()
             return None
         if (renewal := self.worker.renewal_of_new_grant()) is not None:
             self._renewals.cover(self.worker, renewal)
@@ -87,17 +89,18 @@ class Loop:
         with self._lock:
             if task._state != "open":
                 raise RuntimeError(f"the loop ended before task {task.index} did, so that is still to do. {FORM}")
-            task._state = "finishing" if error is None else "failing"
+            finishes = error is None and not task._is_handed_back
+            task._state = "finishing" if finishes else "failing"
             self.worker.begin_ending()
         writes, task._writes = list(task._writes), []
         try:
-            if error is None:
+            if finishes:
                 yield from self.worker.finish(writes, goes_on, leaves=task._is_last)
             else:
                 # An interrupt or an exit says nothing against the task.
                 yield from self.worker.fail(error if isinstance(error, Exception) else None)
         finally:
-            task._state = "finished" if error is None else "failed"
+            task._state = "finished" if finishes else "failed"
         if task._is_last:
             yield from self.close()
 
@@ -106,14 +109,17 @@ class Loop:
         if self._pid != os.getpid():
             return
         self.resume_program()
-        self._renewals.discard(self.worker)
+        for holder in self.worker.holders():
+            self._renewals.discard(holder)
         self.worker.trail.give_back()
         with self._lock:
             if self._current is not None and self._current._state in ("new", "open"):
                 self._current._state = "given back"
             release = self.worker.release()
+        with suppress(MusterError, MisuseError):  # The collector can run this in the middle of another call.
+            yield from self.worker.send_unsent(leaves=True)
         if release is not None:
-            with suppress(MusterError, MisuseError):  # The collector can run this in the middle of another call.
+            with suppress(MusterError, MisuseError):
                 yield release
 
     def resume_program(self) -> None:

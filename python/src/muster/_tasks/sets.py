@@ -11,6 +11,7 @@ from .._objects import Map, SharedObject
 from .._typing import TYPE_CHECKING, Any, Callable, cast
 from .._wire.primitives import MAX_NAME_BYTES
 from .history import Trail
+from .holdings import Holdings, Stint
 from .loop import Loop, require_done
 from .task import Task
 from .worker import Terms, Worker
@@ -33,10 +34,13 @@ class Tasks(SharedObject[Form]):
     Leaving the block by an exception fails the attempt, and leaving it in any other way finishes the task.
     """
 
-    def __init__(self, parent: Handle[Form], name: str, terms: Terms, blocking: bool) -> None:
+    def __init__(
+        self, parent: Handle[Form], name: str, terms: Terms, blocking: bool, level: tuple[Holdings, int] | None = None
+    ) -> None:
         super().__init__(parent, "tasks", name)
         self._terms = terms
         self._blocking = blocking
+        self._level = level
 
     if TYPE_CHECKING:
 
@@ -48,7 +52,7 @@ class Tasks(SharedObject[Form]):
         def run(self, body: Callable[[Task], object], *, then_get: tuple[str, str]) -> Any: ...
 
     def run(self, body: Callable[[Task], object], *, then_get: tuple[str, str] | None = None) -> Any:
-        """Calls `body` for one task after another, until all are done or one calls `leave`.
+        """Calls `body` for one task after another, until all are done or the worker leaves.
 
         Returning finishes the task. Raising fails the attempt, drops its writes, and ends the run with that error.
         With an AsyncClient, await the run; it awaits the body.
@@ -165,7 +169,7 @@ class Tasks(SharedObject[Form]):
 
     def _final_value(self, loop: Loop, then_get: tuple[str, str] | None) -> tuple[Any, Request[Any] | None]:
         """Or else the read for it. Nothing may run after that, or a signal there would make a repeat read again."""
-        if loop.worker.final_value is not None:
+        if loop.worker.final_value:
             return loop.worker.final_value[0], None
         if then_get is None or not loop.worker.all_done:
             return None, None
@@ -174,7 +178,8 @@ class Tasks(SharedObject[Form]):
     def _begin(self, then_get: tuple[str, str] | None = None) -> Loop:
         holder = self._terms.holder or f"{os.uname().nodename}/{os.getpid()}"
         session = cast("Session", self._runner)
-        trail = Trail.take(self.name, self._terms.count_of_tasks, session.task_history)
+        count = self._terms.count_of_tasks
+        trail = Stint(*self._level) if self._level else Trail.take(self.name, count, session.task_history)
         worker = Worker(self.name, self._terms._replace(holder=holder), self._options, trail)
         # A named client's read must take its place in its program, so it is always made apart.
         unnamed = session.driver().engine.settings.client_name is None

@@ -51,6 +51,7 @@ class Task:
         self._pid = os.getpid()
         self._state: Literal["new", "open", "finishing", "finished", "failing", "failed", "given back"] = "new"
         self._is_last = False
+        self._is_handed_back = False
         self._writes: list[bytes] = []
 
     def __repr__(self) -> str:
@@ -84,6 +85,13 @@ class Task:
     def leave(self) -> None:
         """Makes this task the worker's last: the run or loop then ends, without waiting for the other tasks."""
         self._is_last = True
+
+    def hand_back(self) -> None:
+        """Leaves this task to another worker when its body or block ends, and ends the run or loop.
+
+        Its writes are dropped, and no attempt has failed.
+        """
+        self._is_last = self._is_handed_back = True
 
     def map(self, name: str) -> MapWriter:
         return MapWriter(self, "map", name)

@@ -6,16 +6,24 @@ import os
 from array import array
 from collections.abc import Generator
 from contextlib import suppress
+from functools import partial
 from io import BytesIO
+from time import monotonic
 
 from .._engine.effect import effect_of
 from .._engine.keys import TASKS_DONE, TASKS_FAILED, digest_of
 from .._engine.request import Kind, Options, Request
 from .._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status, without_secrets
+from .._handle import with_wait_limit
 from .._leases.pace import Pace
-from .._typing import Any, Callable, NamedTuple
+from .._typing import TYPE_CHECKING, Any, Callable, NamedTuple
 from .._wire import frames
 from .history import Trail
+from .holdings import Stint
+from .unsent import Unsent
+
+if TYPE_CHECKING:
+    from .._leases.renewals import Holder
 
 MAX_WRITES = 1 << 16
 #: A larger attempt is sent in parts of this size, or of one write.
@@ -24,6 +32,8 @@ _PART_BYTES = 8 << 20
 _HEAD_BYTES = 5
 #: What `finish` returns in place of False, if the parts are gone but an earlier copy may yet count.
 _MAY_COUNT = "may count"
+#: Ends a grant whose tasks may finish in one call.
+_MAY_FINISH_TOGETHER = -(1 << 31)
 _MAX_REASON_CHARACTERS = 240
 _MAX_TRACEBACK_BYTES = 8 << 10
 _CANCELLING = (Status.ABORTED, Status.DELETED, Status.NO_NAMESPACE, Status.DROPPED)
@@ -41,6 +51,8 @@ class Terms(NamedTuple):
     holder: str
     overlaps: bool
     job: str | None = None
+    #: The seconds after which a loop ends, even if the tasks are not done.
+    limit: float | None = None
 
 
 def operation(type_name: str, name: str, method: str, arguments: tuple[object, ...]) -> bytes:
@@ -50,7 +62,7 @@ def operation(type_name: str, name: str, method: str, arguments: tuple[object, .
 class Worker:
     """A task finishes in one call, which carries its writes and perhaps a claim of the next."""
 
-    def __init__(self, name: str, terms: Terms, options: Options, trail: Trail) -> None:
+    def __init__(self, name: str, terms: Terms, options: Options, trail: Trail | Stint) -> None:
         self.all_done = False
         #: Whether its set has been aborted or deleted.
         self.has_failed = False
@@ -81,21 +93,51 @@ class Worker:
         #: Whether its last task had been won or its lease had ended. A claim then says what it is to do.
         self._beaten = False
         self._grants = self._ended_grant = self._reported_grant = 0
+        self._leaves_at = None if terms.limit is None else monotonic() + terms.limit
+        #: Whether a team's level takes it for a holder of parts.
+        self._is_seated = False
+        self._needs_handover = isinstance(trail, Stint)
+        self._unsent = Unsent(self.period, partial(self._wait, "finish-all"), self.is_left)
+        self._finishes_together = False
+
+    def holders(self) -> list[Holder]:
+        """What the renewals' thread must look after."""
+        return [self, self._unsent] if self._terms.overlaps and self._terms.batch > 1 else [self]
 
     def next_index(self) -> Generator[Request[Any], Any, int | None]:
-        """Returns the first task that it holds, after claiming if need be, or None if all are done."""
+        """Returns the first task that it holds, after claiming if need be, or None if its loop is to end."""
         while not self.all_done and (self._beaten or not self._held):
+            if self._grants and self._is_out_of_time():
+                break
+            self._is_seated = isinstance(self.trail, Stint)
             try:
-                self._take((yield self._wait("claim", *self._claim())))
+                self._take((yield self._limited(self._wait("claim", *self._claim()))))
             except MusterError as error:
                 self._note(error)
                 raise
-        if self.all_done:
+        if self.all_done or self._is_out_of_time():
+            yield from self.send_unsent()
             return None
         index = self._held[0]
         if index in self._to_announce:
             yield from self._announce()
         return index
+
+    def _is_out_of_time(self) -> bool:
+        return self._leaves_at is not None and monotonic() >= self._leaves_at
+
+    def _limited(self, claim: Request[Any]) -> Request[Any]:
+        if self._leaves_at is None:
+            return claim
+        claim.options = with_wait_limit(claim.options, self._leaves_at - monotonic())
+        return claim.or_at_wait_limit(array("q"))
+
+    def take_handover(self) -> Generator[Request[Any], Any, None]:
+        """Once a team's level is done, reads what it leaves for the next, unless that came with the news."""
+        if self.all_done and self._needs_handover and isinstance(self.trail, Stint):
+            self._needs_handover = False
+            handover, *self.final_value = self.final_value or [(yield self._request("read", "handover"))]
+            self.trail.hand_over(handover)
 
     def _announce(self) -> Generator[Request[Any], Any, None]:
         """The attempt then counts even if the task kills this process at once."""
@@ -112,22 +154,20 @@ class Worker:
 
     def finish(self, writes: list[bytes], claims: bool, leaves: bool = False) -> Generator[Request[Any], Any, None]:
         (index,) = self._ending
-        claims = claims and not leaves and not self._held
-        overlap = (True,) if self._terms.overlaps and not leaves else ()
+        leaves = leaves or self._is_out_of_time()
         self._proven = True
         self.trail.did(index)
-        if claims:
-            self._grants += 1  # Its home may claim for it while the writes are made, even if its lease had ended.
-
-        def finishing(*given: object) -> Request[Any]:
-            return self._wait("finish", index, *overlap, *given, *(self._claim() if claims else ()))
-
         try:
             self.check()  # The body may have stopped early, and the set may have been reopened since.
-            if _size(writes) <= _PART_BYTES:
-                result = yield finishing(writes)
+            unsent, size = self._unsent, _size(writes)
+            may_wait = self._finishes_together and bool(self._held) and unsent.may_wait()
+            if not leaves and unsent.takes(size) and (may_wait or unsent.attempts):
+                unsent.add(index, writes, size)
+                if not may_wait:
+                    yield from self.send_unsent()
             else:
-                result = yield from self._upload(index, _parts(writes), finishing)
+                yield from self.send_unsent()
+                yield from self._finish_alone(index, writes, claims and not leaves and not self._held, leaves)
         except MusterError as error:
             self._note(error)
             yield from self.fail(None)
@@ -136,13 +176,64 @@ class Worker:
             raise
         finally:
             self._ending = ()
+
+    def _finish_alone(
+        self, index: int, writes: list[bytes], claims: bool, leaves: bool
+    ) -> Generator[Request[Any], Any, None]:
+        overlap = (True,) if self._terms.overlaps and not leaves else ()
+        if claims:
+            self._grants += 1  # Its home may claim for it while the writes are made, even if its lease had ended.
+        if leaves and self._is_seated:  # Before the level can end, so that the next does not wait for its parts.
+            self._is_seated = False
+            yield self._request("change", "vacate", self._number)
+
+        def finishing(*given: object) -> Request[Any]:
+            request = self._wait("finish", index, *overlap, *given, *(self._claim() if claims else ()))
+            if claims and self._leaves_at is not None:
+                request.options = with_wait_limit(request.options, self._leaves_at - monotonic())
+            return request
+
+        if _size(writes) <= _PART_BYTES:
+            result = yield finishing(writes)
+        else:
+            result = yield from self._upload(index, _parts(writes), finishing)
         self._beaten = result is True or self._grants == self._ended_grant
+        self._unsent.begin()
         if (claims and result is not True) or result is None:
             self._take(result)
+
+    def send_unsent(self, leaves: bool = False) -> Generator[Request[Any], Any, None]:
+        """They go together while that gets any through, and then one by one, so that each meets its own refusal."""
+        unsent = self._unsent
+        if not unsent.attempts:
+            return
+        bounded = self._within_lease if leaves else lambda request: request
+        try:
+            before = None
+            while (left := len(unsent.attempts)) and left != before:
+                before = left
+                with suppress(DidNotHappenError):
+                    self.all_done |= yield bounded(unsent.request())
+            for index, writes in unsent.attempts.copy().items():
+                result = yield bounded(self._wait("finish", index, True, writes))
+                unsent.attempts.pop(index, None)
+                unsent.was_beaten |= result is True
+                self.all_done |= result is None
+        except MusterError as error:
+            unsent.attempts.clear()
+            self._note(error)
+            if error.status in (Status.FULL, Status.NO_ROOM):  # An earlier copy may count.
+                raise OutcomeUnknownError(Status.FULL, error.message) from None
+            raise
+        self._beaten = unsent.was_beaten or self._grants == self._ended_grant
+        unsent.begin()
 
     def fail(self, error: Exception | None) -> Generator[Request[Any], Any, None]:
         """Gives back all its tasks. There is no error if the worker was only interrupted."""
         ending, self._ending, self._held, self._proven = self._ending, (), (), False
+        self._is_seated = False
+        with suppress(MusterError):
+            yield from self.send_unsent(leaves=True)
         with suppress(MusterError):  # The lease then lapses, and the body's own error matters more.
             if self._too_large is not None:
                 yield self._request("change", "abort", self._too_large.message)
@@ -167,9 +258,10 @@ class Worker:
         return error if isinstance(error, MusterError) and error.status in _CANCELLING else self._too_large
 
     def release(self) -> Request[Any] | None:
-        """Gives back the tasks that it has not begun to end."""
-        held, self._held = self._held, ()
-        return self._about_lease("release") if held else None
+        """Gives back the tasks that it has not begun to end, and its parts."""
+        holds = bool(self._held) or (self._is_seated and not self.all_done and not self._ending)
+        self._held, self._is_seated = (), False
+        return self._about_lease("release") if holds else None
 
     def is_left(self) -> bool:
         return self.span.closed
@@ -189,7 +281,7 @@ class Worker:
 
     def renewal(self) -> Request[Any] | None:
         """Any thread may ask. A worker that waits in `finish` learns only this way that its lease has ended."""
-        grant, held = self._grants, self._ending + self._held
+        grant, held = self._grants, self._ending + self._held + tuple(self._unsent.attempts.copy())
         # A body hears that its set has ended only from renewals, so they go on for it even without a lease.
         if not held or (grant == self._ended_grant and self._ending) or self._cancellation() is not None:
             return None
@@ -212,7 +304,7 @@ class Worker:
     def _claim(self) -> tuple[object, ...]:
         terms = self._terms
         limits = terms.duplicates, terms.max_attempts, terms.holder, terms.lease_millis, terms.batch
-        return *limits, self._proven, self.trail.hint(terms.batch), *self.final_read
+        return *limits, self._proven, *self.trail.wishes(terms.batch), *self.final_read
 
     def _take(self, grant: Any) -> None:
         self._beaten = False
@@ -222,6 +314,10 @@ class Worker:
             self.all_done = True
         else:
             granted = grant.tolist()
+            may_finish_together = granted[-1:] == [_MAY_FINISH_TOGETHER]
+            granted = granted[:-1] if may_finish_together else granted
+            self._finishes_together = may_finish_together and self._terms.overlaps
+            self._unsent.begin()
             self._held = tuple(~task if task < 0 else task for task in granted)
             self._to_announce = {~task for task in granted if task < 0}
             self._grants += 1
@@ -266,7 +362,9 @@ class Worker:
         return self._request("wait", method, *self._count_and_job, self._number, *arguments)
 
     def _about_lease(self, method: str, *arguments: object) -> Request[Any]:
-        request = self._request("change", method, self._number, *arguments)
+        return self._within_lease(self._request("change", method, self._number, *arguments))
+
+    def _within_lease(self, request: Request[Any]) -> Request[Any]:
         request.options = Options(deadline=self._terms.lease_millis / 1000)  # By then it has lapsed anyway.
         return request
 

@@ -9,11 +9,12 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of a worker's last claim that it has yet to finish. Their lease is renewed meanwhile. Thread-safe. */
 final class HeldTasks {
-    private static final int RENEWALS_PER_LEASE = 3;
+    static final int RENEWALS_PER_LEASE = 3;
 
     /** Renewals of a shorter lease that keep coming late are kept this far apart, or they would crowd the tasks' own calls out of a slow log. */
     private static final Duration LATE_SPACING = Duration.ofSeconds(1);
@@ -33,6 +34,10 @@ final class HeldTasks {
     private long[] asGranted = {};
     private long[] tasks = {};
     private int first;
+
+    /** How many of the tasks before the first have finished and wait to be sent. */
+    private int unsent;
+
     private int grants;
     private boolean leaseEnded;
     private boolean released;
@@ -65,10 +70,14 @@ final class HeldTasks {
         }
         asGranted = granted;
         tasks = TaskCalls.tasksIn(granted);
-        first = 0;
+        first = unsent = 0;
         grants++;
         leaseEnded = false;
         caller.engine().heartbeats().start(renewal, lease.dividedBy(RENEWALS_PER_LEASE));
+    }
+
+    synchronized boolean mayFinishTogether() {
+        return asGranted.length > tasks.length;
     }
 
     /** Why no attempt can count any more, if a renewal has found that. */
@@ -137,6 +146,19 @@ final class HeldTasks {
         first = leaseEnded ? tasks.length : Math.min(first + 1, tasks.length);
     }
 
+    synchronized void leaveFirstUnsent() {
+        first = Math.min(first + 1, tasks.length);
+        unsent++;
+    }
+
+    synchronized void onSent() {
+        unsent = 0;
+    }
+
+    synchronized boolean hasEnded() {
+        return leaseEnded;
+    }
+
     synchronized void dropAll() {
         first = tasks.length;
     }
@@ -147,25 +169,26 @@ final class HeldTasks {
         leaseEnded = false;
     }
 
-    /** Gives them all back. With a failure, the attempt at the first counts as failed. */
-    CompletableFuture<?> release(@Nullable Failure failure) {
+    /** Gives them all back, and any parts. With a failure, the attempt at the first counts as failed. */
+    CompletableFuture<?> release(@Nullable Failure failure, boolean holdsParts) {
         Request<Object> release;
         synchronized (this) {
             released = true;
             caller.engine().heartbeats().stop(renewal);
-            if (isEmpty()) {
+            if (isEmpty() && !holdsParts) {
                 return CompletableFuture.completedFuture(0L);
             }
             Caller brief = caller.withDeadline(lease); // After that, it has lapsed anyway.
             MusterException found = cancellation;
             if (found != null && found.status() == Status.TOO_LARGE) {
                 release = request(caller, "abort", String.valueOf(found.getMessage()));
-            } else if (failure == null || found != null) {
+            } else if (failure == null || found != null || isEmpty()) {
                 release = request(brief, "release", worker);
             } else {
                 release = request(brief, "fail", worker, tasks[first], failure.error, failure.traceback);
             }
             first = tasks.length;
+            unsent = 0;
         }
         caller.engine().submitPaced(release);
         return release;
@@ -182,7 +205,9 @@ final class HeldTasks {
             if (beatsToRest-- > 0) {
                 return;
             }
-            if (isEmpty() || (leaseEnded && (!isInBody || cancellation != null)) || (renewing && !mayDial)) {
+            if ((isEmpty() && unsent == 0)
+                    || (leaseEnded && (!isInBody || cancellation != null))
+                    || (renewing && !mayDial)) {
                 return;
             }
             apart = renewing;
@@ -202,8 +227,15 @@ final class HeldTasks {
         });
     }
 
+    /** The unsent come last, since the set takes the worker to be at the first that it names. */
     private Request<Object> renewalVia(Caller via) {
-        return request(via, "renew", worker, Arrays.copyOfRange(tasks, first, tasks.length));
+        LongStream behind = Arrays.stream(tasks, Math.max(0, first - unsent), first);
+        return request(
+                via,
+                "renew",
+                worker,
+                LongStream.concat(Arrays.stream(tasks, first, tasks.length), behind)
+                        .toArray());
     }
 
     private void noteCancellation(@Nullable Throwable failure) {

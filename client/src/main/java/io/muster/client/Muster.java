@@ -93,7 +93,12 @@ public final class Muster implements AutoCloseable {
 
     /** The tasks numbered from 0 to {@code count - 1}. A set is done once, so give each level or round its own name. */
     public Tasks tasks(String name, int count) {
-        return new Tasks(caller, name, count, Tasks.Terms.DEFAULTS);
+        return new Tasks(caller, name, count, null);
+    }
+
+    /** One worker's place in a team, whose data has up to 8,192 parts. The worker holds {@code room} of them at most. */
+    public <P> Team<P> team(String name, int parts, int room) {
+        return new Team<>(caller, name, parts, room);
     }
 
     /** An object of a type of your own, given by its interface. An operator must have deployed the type. */

@@ -25,6 +25,7 @@ public final class Task {
     private List<TaskWrite> writes = new ArrayList<>(2);
     private State state = State.OPEN;
     private boolean last;
+    private boolean handedBack;
 
     private enum State {
         OPEN,
@@ -52,6 +53,11 @@ public final class Task {
     /** Makes this the worker's last task: once it has finished, the worker leaves without waiting for the others. */
     public synchronized void leave() {
         last = true;
+    }
+
+    /** Leaves this task to another worker when its work ends, and ends the run. Its writes are dropped, and no attempt has failed. */
+    public synchronized void handBack() {
+        handedBack = true;
     }
 
     public MapWriter map(String name) {
@@ -122,6 +128,10 @@ public final class Task {
 
     synchronized boolean isLast() {
         return last;
+    }
+
+    synchronized boolean isHandedBack() {
+        return handedBack;
     }
 
     /** Returns its writes, or null if it has been given up. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.muster.client.engine.TaskHistory;
 import io.muster.client.engine.calls.Request;
 import io.muster.client.engine.calls.Request.Kind;
 import io.muster.client.engine.calls.TaskWrite;
@@ -16,10 +15,12 @@ import io.muster.protocol.TaskCalls;
 import io.muster.protocol.TurnCalls;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -51,17 +52,24 @@ final class TaskWorker {
     private final Caller caller;
     private final String name;
     private final int count;
-    private final byte @Nullable [] jobDigest;
     private final Tasks.Terms terms;
     private final String holder;
     private final long number;
     private final HeldTasks held;
-    private final TaskHistory.Trail trail;
+    private final Wishes wishes;
+    private final UnsentTasks unsent;
+    private final Runnable sendingBehindLongTask = this::sendBehindLongTask;
+    private final long beganAt;
     private final AtomicBoolean stopped = new AtomicBoolean();
     private final AtomicReference<@Nullable String> lostWrite = new AtomicReference<>();
 
-    private long @Nullable [] hint;
     private boolean proven;
+    private boolean hasClaimed;
+
+    /** Whether a team's level takes it for a holder of parts. */
+    private volatile boolean isSeated;
+
+    private volatile boolean isSendingBehind;
     private volatile @Nullable Task current;
     private volatile HeldTasks.@Nullable Failure error;
     private volatile @Nullable CompletableFuture<?> underWay;
@@ -73,21 +81,24 @@ final class TaskWorker {
 
     private volatile @Nullable List<?> finalValue;
 
-    TaskWorker(Caller caller, String name, int count, byte @Nullable [] jobDigest, Tasks.Terms terms) {
+    TaskWorker(Caller caller, String name, int count, Tasks.Terms terms) {
         if (caller.chain() != null) {
             throw new IllegalStateException("tasks cannot be run inside a chain");
         }
         this.caller = caller.with(caller.options().withoutIdentity());
         this.name = name;
         this.count = count;
-        this.jobDigest = jobDigest;
         this.terms = terms;
-        holder = terms.holder() != null
-                ? terms.holder()
+        holder = terms.holder != null
+                ? terms.holder
                 : caller.engine().clientName().orElseGet(ThisProcess::name);
         number = caller.engine().nonce();
-        held = new HeldTasks(caller, name, number, terms.lease());
-        trail = caller.engine().taskHistory().take(name, count);
+        held = new HeldTasks(caller, name, number, terms.lease);
+        wishes = terms.level != null
+                ? terms.level.get()
+                : new Wishes.SameAsBefore(caller.engine().taskHistory(), name, count);
+        unsent = new UnsentTasks(caller.engine()::nanoTime);
+        beganAt = caller.engine().nanoTime();
         caller.engine().beginTasks();
     }
 
@@ -101,7 +112,9 @@ final class TaskWorker {
     /** Once it has run. Gives null if it has left before all tasks were done. */
     CompletableFuture<@Nullable Object> finalValue(Supplier<CompletableFuture<@Nullable Object>> read) {
         List<?> sent = finalValue;
-        return sent != null ? completedFuture(sent.get(0)) : allDone ? read.get() : completedFuture(null);
+        return sent != null && !sent.isEmpty()
+                ? completedFuture(sent.get(0))
+                : allDone ? read.get() : completedFuture(null);
     }
 
     void run(Consumer<Task> work) {
@@ -115,7 +128,7 @@ final class TaskWorker {
                 }
             }
         } finally {
-            caller.engine().taskHistory().giveBack(trail, count);
+            wishes.giveBack();
             stopAndWait();
         }
     }
@@ -154,7 +167,7 @@ final class TaskWorker {
                         step(work, run);
                         return;
                     }
-                    caller.engine().taskHistory().giveBack(trail, count);
+                    wishes.giveBack();
                     stop(); // Before what follows the run, whose calls are numbered again.
                     if (failure != null) {
                         run.completeExceptionally(causeOf(failure));
@@ -224,7 +237,8 @@ final class TaskWorker {
         if (task != null) {
             task.giveUp();
         }
-        return held.release(error);
+        caller.engine().heartbeats().stop(sendingBehindLongTask);
+        return CompletableFuture.allOf(sendCopyOfUnsent(), held.release(error, isSeated && !allDone));
     }
 
     /** A rerun ends in either of these ways again. One that left the set unfinished must match one that never began it. */
@@ -253,6 +267,7 @@ final class TaskWorker {
         current = null;
         return (ended == null ? begin() : finish(ended))
                 .thenApply(this::unlessAWriteWasLost)
+                .thenCompose(task -> task == null && allDone ? takeHandover() : completedFuture(task))
                 .whenComplete((task, failure) -> {
                     if (failure != null && causeOf(failure) instanceof MusterException refusal) {
                         setAborted =
@@ -271,8 +286,15 @@ final class TaskWorker {
     }
 
     private CompletableFuture<@Nullable Task> begin() {
+        if (allDone || (hasClaimed && isOutOfTime())) {
+            return sendUnsent().thenApply(sent -> null);
+        }
         if (held.isEmpty()) {
-            return send(loopCall("claim", withClaim())).thenCompose(this::claimed);
+            hasClaimed = true;
+            isSeated = terms.level != null;
+            Request<Object> claim = loopCallVia(limited(), "claim", withClaim());
+            return send(terms.limit == null ? claim : claim.atWaitLimit(() -> new long[0]))
+                    .thenCompose(this::claimed);
         }
         return held.announceFirst().thenApply(announced -> {
             current = new Task(held.beginFirst(), caller.lends(), this::onLostWrite, held);
@@ -280,12 +302,39 @@ final class TaskWorker {
         });
     }
 
+    private Duration timeLeft(Duration limit) {
+        return limit.minusNanos(caller.engine().nanoTime() - beganAt);
+    }
+
+    private boolean isOutOfTime() {
+        return terms.limit != null && timeLeft(terms.limit).compareTo(Duration.ZERO) <= 0;
+    }
+
+    /** For a call that may wait for a task. */
+    private Caller limited() {
+        return terms.limit == null ? caller : caller.withWaitLimit(timeLeft(terms.limit));
+    }
+
+    /** Once a team's level is done, reads what it leaves for the next, unless that came with the news. */
+    private CompletableFuture<@Nullable Task> takeHandover() {
+        if (!(wishes instanceof LoadedParts<?>.Stint stint)) {
+            return completedFuture(null);
+        }
+        List<?> sent = finalValue;
+        finalValue = sent == null ? null : sent.subList(1, sent.size());
+        CompletableFuture<?> handover =
+                sent == null ? send(request(Kind.READ, "handover")) : completedFuture(sent.get(0));
+        return handover.thenApply(bytes -> {
+            stint.handOver(bytes);
+            return null;
+        });
+    }
+
     private @Nullable Object[] withClaim(Object... first) {
-        hint = trail.hint(terms.batch());
         List<@Nullable Object> arguments = new ArrayList<>(Arrays.asList(first));
-        long millis = terms.lease().toMillis();
-        Collections.addAll(
-                arguments, terms.duplicates(), terms.maxAttempts(), holder, millis, terms.batch(), proven, hint);
+        long millis = terms.lease.toMillis();
+        Collections.addAll(arguments, terms.duplicates, terms.maxAttempts, holder, millis, terms.batch, proven);
+        arguments.addAll(wishes.forClaim(terms.batch));
         arguments.addAll(finalRead);
         return arguments.toArray();
     }
@@ -296,8 +345,12 @@ final class TaskWorker {
             allDone = true;
             return completedFuture(null);
         }
-        trail.granted(hint, TaskCalls.tasksIn(tasks));
+        wishes.granted(TaskCalls.tasksIn(tasks));
         held.take(tasks);
+        unsent.begin();
+        if (finishesTogether()) {
+            caller.engine().heartbeats().start(sendingBehindLongTask, renewalPeriod());
+        }
         return begin();
     }
 
@@ -308,18 +361,113 @@ final class TaskWorker {
             task.giveUp(); // Its work may have stopped early, and the set may have been reopened since.
             return failedFuture(cancellation);
         }
+        if (task.isHandedBack()) {
+            task.giveUp();
+            return sendUnsent().thenApply(sent -> null);
+        }
         List<TaskWrite> writes = task.finish();
         if (writes == null) {
             return failedFuture(new CancellationException());
         }
-        boolean claims = held.size() == 1 && !task.isLast();
+        if (isOutOfTime()) {
+            task.leave();
+        }
         proven = true;
-        trail.did(task.index());
+        wishes.did(task.index());
+        long size = sizeOf(writes);
+        boolean mayWait = finishesTogether() && held.size() > 1 && unsent.mayWait();
+        if (task.isLast() || !UnsentTasks.takes(size) || (!mayWait && unsent.isEmpty())) {
+            return sendUnsent().thenCompose(sent -> vacateIfLast(task)).thenCompose(sent -> finishAlone(task, writes));
+        }
+        unsent.add(task.index(), writes, size);
+        held.leaveFirstUnsent();
+        return mayWait
+                ? begin()
+                : sendUnsent().thenCompose(sent -> {
+                    if (unsent.wasBeaten() || held.hasEnded()) {
+                        held.dropAll();
+                    }
+                    unsent.begin();
+                    return begin();
+                });
+    }
+
+    private boolean finishesTogether() {
+        return terms.overlaps && held.mayFinishTogether();
+    }
+
+    private Duration renewalPeriod() {
+        return terms.lease.dividedBy(HeldTasks.RENEWALS_PER_LEASE);
+    }
+
+    /** They go together while that gets any through, and then one by one, so that each meets its own refusal. */
+    private CompletableFuture<Void> sendUnsent() {
+        Map<Integer, List<TaskWrite>> sent = unsent.copy();
+        if (sent.isEmpty()) {
+            return CompletableFuture.allOf().thenRun(held::onSent);
+        }
+        return send(loopCall("finish-all", UnsentTasks.asArguments(sent)))
+                .exceptionallyCompose(failure -> causeOf(failure) instanceof DidNotHappenException
+                        ? completedFuture(false)
+                        : failedFuture(failure))
+                .thenCompose(result -> {
+                    allDone = allDone || result == null;
+                    return unsent.settle(sent.keySet(), result) ? sendUnsent() : sendEachUnsent();
+                });
+    }
+
+    private CompletableFuture<Void> sendEachUnsent() {
+        CompletableFuture<?> all = completedFuture(this);
+        for (var attempt : unsent.copy().entrySet()) {
+            all = all.thenCompose(earlier -> send(loopCall(
+                            "finish", attempt.getKey(), true, new TaskWrite.Several(attempt.getValue())))
+                    .exceptionallyCompose(failure -> finishFailed(failure, true))
+                    .thenAccept(result -> {
+                        allDone = allDone || result == null;
+                        unsent.settle(attempt.getKey(), Boolean.TRUE.equals(result));
+                    }));
+        }
+        return all.thenRun(held::onSent);
+    }
+
+    /** The long task may be waiting for their writes. */
+    private void sendBehindLongTask() {
+        if (stopped.get()) { // A grant has crossed its stop.
+            caller.engine().heartbeats().stop(sendingBehindLongTask);
+        } else if (!isSendingBehind && unsent.haveWaited(renewalPeriod().toNanos() / 2)) {
+            isSendingBehind = true;
+            sendCopyOfUnsent().whenComplete((result, failure) -> isSendingBehind = false);
+        }
+    }
+
+    private CompletableFuture<?> sendCopyOfUnsent() {
+        Map<Integer, List<TaskWrite>> sent = unsent.copy();
+        if (sent.isEmpty()) {
+            return completedFuture(this);
+        }
+        Request<Object> copy =
+                loopCallVia(caller.withDeadline(terms.lease), "finish-all", UnsentTasks.asArguments(sent));
+        caller.engine().submitPaced(copy);
+        return copy.thenAccept(result -> unsent.settle(sent.keySet(), result));
+    }
+
+    /** Before the level can end, so that the next does not wait for its parts. */
+    private CompletableFuture<?> vacateIfLast(Task task) {
+        if (!task.isLast() || !isSeated) {
+            return completedFuture(this);
+        }
+        isSeated = false;
+        return send(request(Kind.CHANGE, "vacate", number));
+    }
+
+    private CompletableFuture<@Nullable Task> finishAlone(Task task, List<TaskWrite> writes) {
+        boolean claims = held.size() == 1 && !task.isLast();
         if (claims) {
             held.expectLease();
         }
         return submit(task, writes, claims).thenCompose(result -> {
             held.dropFirst();
+            unsent.begin();
             boolean beaten = Boolean.TRUE.equals(result);
             if ((claims && !beaten) || result == null) {
                 return claimed(result);
@@ -332,7 +480,7 @@ final class TaskWorker {
     }
 
     private CompletableFuture<Object> submit(Task task, List<TaskWrite> writes, boolean claims) {
-        return sizeOf(writes) <= terms.partBytes()
+        return sizeOf(writes) <= terms.partBytes
                 ? sendFinish(task, claims, new TaskWrite.Several(writes))
                 : upload(task, partsOf(writes), claims, false);
     }
@@ -347,7 +495,7 @@ final class TaskWorker {
 
     private List<List<TaskWrite>> partsOf(List<TaskWrite> writes) {
         // Any two neighbours take more than this together, so there are never too many.
-        long most = Math.max(terms.partBytes(), sizeOf(writes) / (TaskCalls.MAX_PARTS / 2));
+        long most = Math.max(terms.partBytes, sizeOf(writes) / (TaskCalls.MAX_PARTS / 2));
         List<List<TaskWrite>> parts = new ArrayList<>();
         int from = 0;
         long bytes = 0;
@@ -381,7 +529,7 @@ final class TaskWorker {
     /** Gives the upload's id once the home node has room for it, or false if the task has been won. */
     private CompletableFuture<Object> hold(Task task, long[] sizes) {
         held.expectLease();
-        return send(loopCall("hold", task.index(), holder, terms.lease().toMillis(), sizes))
+        return send(loopCall("hold", task.index(), holder, terms.lease.toMillis(), sizes))
                 .whenComplete((id, failure) -> {
                     held.expectLease();
                     setAborted = failure instanceof MusterException refusal && refusal.status() == Status.TOO_LARGE;
@@ -400,11 +548,14 @@ final class TaskWorker {
     /** It is a wait, as are the calls before it, so it has no deadline for a frozen worker to wake up behind. */
     private CompletableFuture<Object> sendFinish(Task task, boolean claims, Object... writes) {
         List<Object> attempt = new ArrayList<>(List.of(task.index()));
-        if (terms.overlaps() && !task.isLast()) {
+        if (terms.overlaps && !task.isLast()) {
             attempt.add(true);
         }
         Collections.addAll(attempt, writes);
-        return send(loopCall("finish", claims ? withClaim(attempt.toArray()) : attempt.toArray()))
+        return send(loopCallVia(
+                        claims ? limited() : caller,
+                        "finish",
+                        claims ? withClaim(attempt.toArray()) : attempt.toArray()))
                 .exceptionallyCompose(failure -> finishFailed(failure, false));
     }
 
@@ -418,10 +569,15 @@ final class TaskWorker {
     }
 
     private Request<Object> loopCall(String method, @Nullable Object... rest) {
-        List<@Nullable Object> arguments =
-                new ArrayList<>(jobDigest == null ? List.of(count, number) : List.of(count, jobDigest, number));
+        return loopCallVia(caller, method, rest);
+    }
+
+    private Request<Object> loopCallVia(Caller via, String method, @Nullable Object... rest) {
+        List<@Nullable Object> arguments = new ArrayList<>(
+                terms.jobDigest == null ? List.of(count, number) : List.of(count, terms.jobDigest, number));
         arguments.addAll(Arrays.asList(rest));
-        return request(Kind.WAIT, method, arguments.toArray());
+        return via.request(Kind.WAIT, Decoding::anything, TaskCalls.TYPE, name, method, arguments.toArray())
+                .anonymous();
     }
 
     private Request<Object> request(Kind kind, String method, @Nullable Object... arguments) {

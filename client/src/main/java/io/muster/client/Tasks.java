@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,28 +24,57 @@ public final class Tasks extends SharedObject {
 
     private final int count;
     private final Terms terms;
-    private final byte @Nullable [] jobDigest;
 
-    /** How a worker takes tasks. Without a holder, it goes by its client's name or its process. 0 attempts leaves the set's limit alone. */
-    record Terms(
-            Duration lease,
-            int batch,
-            boolean duplicates,
-            int maxAttempts,
-            @Nullable String holder,
-            boolean overlaps,
-            int partBytes) {
-        static final Terms DEFAULTS = new Terms(Duration.ofSeconds(10), 1, true, 0, null, false, MOST_PART_BYTES);
+    /** How a worker takes tasks. Each handle has a copy, which is not changed once the handle is made. */
+    static final class Terms {
+        Duration lease = Duration.ofSeconds(10);
+        int batch = 1;
+        boolean duplicates = true;
+
+        /** 0 leaves the set's limit alone. */
+        int maxAttempts;
+
+        /** Without one, a worker goes by its client's name or its process. */
+        @Nullable
+        String holder;
+
+        boolean overlaps;
+        int partBytes = MOST_PART_BYTES;
+        byte @Nullable [] jobDigest;
+
+        @Nullable
+        Duration limit;
+
+        /** Begins a run, if the set is a team's level. */
+        @Nullable
+        Supplier<LoadedParts<?>.Stint> level;
+
+        private Terms copy() {
+            Terms copy = new Terms();
+            copy.lease = lease;
+            copy.batch = batch;
+            copy.duplicates = duplicates;
+            copy.maxAttempts = maxAttempts;
+            copy.holder = holder;
+            copy.overlaps = overlaps;
+            copy.partBytes = partBytes;
+            copy.jobDigest = jobDigest;
+            copy.limit = limit;
+            copy.level = level;
+            return copy;
+        }
     }
 
-    Tasks(Caller caller, String name, int count, Terms terms) {
-        this(caller, name, count, null, terms);
-    }
-
-    private Tasks(Caller caller, String name, int count, byte @Nullable [] jobDigest, Terms terms) {
+    Tasks(Caller caller, String name, int count, @Nullable Supplier<LoadedParts<?>.Stint> level) {
         super(caller, TaskCalls.TYPE, name);
         this.count = count;
-        this.jobDigest = jobDigest;
+        terms = new Terms();
+        terms.level = level;
+    }
+
+    private Tasks(Tasks other, Terms terms) {
+        super(other.caller, TaskCalls.TYPE, other.name());
+        count = other.count;
         this.terms = terms;
     }
 
@@ -53,37 +83,22 @@ public final class Tasks extends SharedObject {
      * differs from its first worker's.
      */
     public Tasks forJob(String job) {
-        return new Tasks(caller, name(), count, TaskCalls.digestOf(job), terms);
+        return with(changed -> changed.jobDigest = TaskCalls.digestOf(job));
     }
 
     /** How long a silent worker keeps its tasks, 10 seconds by default. A live worker's client renews the lease. */
     public Tasks withLease(Duration lease) {
-        return with(new Terms(
-                lease,
-                terms.batch,
-                terms.duplicates,
-                terms.maxAttempts,
-                terms.holder,
-                terms.overlaps,
-                terms.partBytes));
+        return with(changed -> changed.lease = lease);
     }
 
-    /** Claims up to this many tasks at a time, from 1 to 1,000. Each still finishes by itself. */
+    /** Claims up to this many tasks at a time, from 1 to 1,000. If {@link #overlapping}, tiny ones finish together. */
     public Tasks inBatchesOf(int batch) {
-        return with(new Terms(
-                terms.lease,
-                batch,
-                terms.duplicates,
-                terms.maxAttempts,
-                terms.holder,
-                terms.overlaps,
-                terms.partBytes));
+        return with(changed -> changed.batch = batch);
     }
 
     /** Once this worker has joined, a task goes to a second worker only if its lease has lapsed. */
     public Tasks withoutDuplicates() {
-        return with(new Terms(
-                terms.lease, terms.batch, false, terms.maxAttempts, terms.holder, terms.overlaps, terms.partBytes));
+        return with(changed -> changed.duplicates = false);
     }
 
     /** Aborts the set once a task has failed this many times, from 1 to 1,000. The default is 10. */
@@ -91,29 +106,20 @@ public final class Tasks extends SharedObject {
         if (attempts < 1) {
             throw new IllegalArgumentException("a task needs at least one attempt, not " + attempts);
         }
-        return with(new Terms(
-                terms.lease, terms.batch, terms.duplicates, attempts, terms.holder, terms.overlaps, terms.partBytes));
+        return with(changed -> changed.maxAttempts = attempts);
     }
 
     /** What {@link #status()} calls this worker. The default is the client's name, or else HOST/PID. */
     public Tasks heldBy(String holder) {
-        return with(new Terms(
-                terms.lease,
-                terms.batch,
-                terms.duplicates,
-                terms.maxAttempts,
-                holder,
-                terms.overlaps,
-                terms.partBytes));
+        return with(changed -> changed.holder = holder);
     }
 
     /**
-     * Takes the next task as soon as the home node holds the last one's large sums, so that far fewer totals are logged.
+     * Takes the next task as soon as the home node holds the last one's large sums, or at once after a tiny task of a batch.
      * A task may then miss the writes of this worker's earlier ones, and those are run again if that node dies.
      */
     public Tasks overlapping() {
-        return with(new Terms(
-                terms.lease, terms.batch, terms.duplicates, terms.maxAttempts, terms.holder, true, terms.partBytes));
+        return with(changed -> changed.overlaps = true);
     }
 
     /**
@@ -124,27 +130,33 @@ public final class Tasks extends SharedObject {
         if (bytes < 1 || bytes > MOST_PART_BYTES) {
             throw new IllegalArgumentException("a part takes 1 to " + MOST_PART_BYTES + " bytes, not " + bytes);
         }
-        return with(new Terms(
-                terms.lease, terms.batch, terms.duplicates, terms.maxAttempts, terms.holder, terms.overlaps, bytes));
+        return with(changed -> changed.partBytes = bytes);
     }
 
-    private Tasks with(Terms changed) {
-        return new Tasks(caller, name(), count, jobDigest, changed);
+    /** After so much of a run, the worker begins no task and stops waiting for the others. */
+    public Tasks leavingAfter(Duration limit) {
+        return with(changed -> changed.limit = limit);
+    }
+
+    private Tasks with(Consumer<Terms> change) {
+        Terms changed = terms.copy();
+        change.accept(changed);
+        return new Tasks(this, changed);
     }
 
     /**
-     * Does tasks on this thread, one after another, until all are done or one calls {@link Task#leave()}. If the work
+     * Does tasks on this thread, one after another, until all are done or the worker leaves. If the work
      * throws, the attempt has failed: its writes are dropped, the task goes to another worker, and this throws the same.
      * Returning finishes the task, so a write that comes after that is lost, and aborts the set.
      */
     public void run(Consumer<Task> work) {
         caller.checkMayBlock();
-        new TaskWorker(caller, name(), count, jobDigest, terms).run(work);
+        new TaskWorker(caller, name(), count, terms).run(work);
     }
 
     /** As {@link #run}. The work begins on an I/O thread, so it must not block, and ends with the stage that it returns. */
     public CompletableFuture<Void> runAsync(Function<Task, ? extends CompletionStage<?>> work) {
-        return new TaskWorker(caller, name(), count, jobDigest, terms).runAsync(work);
+        return new TaskWorker(caller, name(), count, terms).runAsync(work);
     }
 
     /**
@@ -153,7 +165,7 @@ public final class Tasks extends SharedObject {
      */
     public @Nullable Object runThenGet(String map, String key, Consumer<Task> work) {
         caller.checkMayBlock();
-        TaskWorker worker = new TaskWorker(caller, name(), count, jobDigest, terms).askingFor(map, key);
+        TaskWorker worker = new TaskWorker(caller, name(), count, terms).askingFor(map, key);
         worker.run(work);
         return worker.finalValue(() -> CompletableFuture.completedFuture(new SharedMap(caller, map).get(key)))
                 .join();
@@ -161,7 +173,7 @@ public final class Tasks extends SharedObject {
 
     public CompletableFuture<@Nullable Object> runThenGetAsync(
             String map, String key, Function<Task, ? extends CompletionStage<?>> work) {
-        TaskWorker worker = new TaskWorker(caller, name(), count, jobDigest, terms).askingFor(map, key);
+        TaskWorker worker = new TaskWorker(caller, name(), count, terms).askingFor(map, key);
         CompletableFuture<Void> run = worker.runAsync(work);
         CompletableFuture<@Nullable Object> value =
                 run.thenCompose(ended -> worker.finalValue(() -> new SharedMap(caller, map).getAsync(key)));

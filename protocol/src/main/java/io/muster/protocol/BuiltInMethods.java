@@ -33,8 +33,14 @@ public final class BuiltInMethods {
     private static final Map<String, Set<String>> CLIENTS_OWN_WAITS = Map.of("tasks", Set.of("claim", "finish"));
 
     /** Each is a type and a method. */
-    public static final Set<String> SINCE_VERSION_7 =
-            Set.of("map get-all", "queue put-all", "queue receive-many", "queue try-receive-many");
+    public static final Set<String> SINCE_VERSION_7 = Set.of(
+            "map get-all",
+            "queue put-all",
+            "queue receive-many",
+            "queue try-receive-many",
+            "tasks vacate",
+            "tasks forfeit",
+            "tasks handover");
 
     private static final Pattern UNKNOWN_METHOD = Pattern.compile("type '([^']+)' has no method '([^']+)'");
 

@@ -14,6 +14,15 @@ public final class TaskCalls {
     /** How many more tasks a claim may name than it asks for, in case some have gone. */
     public static final int SPARE_HINTS = 64;
 
+    /** The parts of one team. */
+    public static final int MAX_TEAM_PARTS = 8192;
+
+    /** Ends a grant whose tasks may finish together, in {@code finish-all}. No task has this number, announced or not. */
+    public static final long MAY_FINISH_TOGETHER = Integer.MIN_VALUE;
+
+    /** The attempts in one call of {@code finish-all}. */
+    public static final int MAX_JOINT_BYTES = 1 << 20;
+
     /** The calls of {@code part} that one attempt may take. */
     public static final int MAX_PARTS = 1 << 12;
 
@@ -55,8 +64,14 @@ public final class TaskCalls {
 
     public static long[] tasksIn(long[] grant) {
         return Arrays.stream(grant)
+                .filter(granted -> granted != MAY_FINISH_TOGETHER)
                 .map(granted -> isToAnnounce(granted) ? ~granted : granted)
                 .toArray();
+    }
+
+    /** How {@code finish-all} names a task that another attempt has won. */
+    public static long beaten(long task) {
+        return ~task;
     }
 
     public static int countIn(long countAndJob) {

@@ -202,6 +202,10 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         return taskHistory;
     }
 
+    public long nanoTime() {
+        return environment.nanoTime();
+    }
+
     public Heartbeats heartbeats() {
         return heartbeats;
     }

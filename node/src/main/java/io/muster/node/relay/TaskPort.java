@@ -48,7 +48,8 @@ final class TaskPort implements BatcherPort {
         this.relay = relay;
         this.batchers = batchers;
         this.thread = thread;
-        workers = new WorkerCalls(batchers, this, relay.home::largestAttemptBytes);
+        workers = new WorkerCalls(
+                batchers, this, relay.home::largestAttemptBytes, () -> relay.home.clusterVersion() > Versions.PREVIOUS);
     }
 
     /** Takes the call that the view is on, if it is for a batcher or about turns. It then waits without its bytes. */

@@ -260,7 +260,8 @@ final class AttemptBatch {
      * those may read them, but need not wait for the set to hear of that.
      */
     private void applyAndClaim(BatcherPort port, StagedBatch staged) {
-        List<WorkerCall> claimants = Claims.asManyAsFit(members);
+        List<WorkerCall> claimants = Claims.asManyAsFit(
+                members.stream().filter(member -> !member.diedAfterFinishing()).toList());
         Runnable goOn = () -> {
             if (written && grants != null) {
                 batcher.onGrants(port, claimants, grants);

@@ -104,6 +104,9 @@ final class AttemptBatcher {
     private AttemptBatch batchFor(WorkerCall caller, boolean expected, boolean joinsWave) {
         usedAt = node.nanos();
         boolean hasRival = claims.hasReturned(caller.worker) || (caller.isRetry && !expected);
+        if (caller.isFollowed) {
+            claims.expect(caller.worker, hasRival);
+        }
         Kind kind = hasRival ? Kind.RIVAL : caller.isRetry ? Kind.RESENT : Kind.FIRST;
         return open.computeIfAbsent(new Company(kind, joinsWave), _ -> {
             AttemptBatch opened = new AttemptBatch(this, node.newPiles(), joinsWave, usedAt);

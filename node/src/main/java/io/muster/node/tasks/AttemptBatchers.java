@@ -64,8 +64,7 @@ public final class AttemptBatchers {
     }
 
     /** They are counted until their batch counts them, or every relay could let in an attempt that takes all the room. */
-    private boolean tryAdd(
-            AttemptBatcher batcher, WorkerCall caller, List<AttemptWrite> writes, @Nullable Runnable free) {
+    boolean tryAdd(AttemptBatcher batcher, WorkerCall caller, List<AttemptWrite> writes, @Nullable Runnable free) {
         long expected = (long) writes.size() * PiledWrites.BYTES_PER_STOP;
         boolean fits = heldBytes.getAndAdd(expected) <= maxBytes;
         boolean joinsWave = fits && AttemptWrite.suitWaves(writes, batcher.count) && batcher.usesWaves();

@@ -101,7 +101,7 @@ final class Claims {
     /** All tasks are done, which the idle workers and these are told. */
     void end(BatcherPort port, List<WorkerCall> others) {
         idle.addAll(others);
-        FinalRead.answerDone(port, batcher.set.namespace(), idle);
+        FinalRead.answerDone(port, batcher.set, idle);
         idle.clear();
         working.clear();
     }
@@ -115,6 +115,7 @@ final class Claims {
 
     private void send(BatcherPort port) {
         sendDue = false;
+        queued.removeIf(WorkerCall::diedAfterFinishing);
         while (!queued.isEmpty() && callsUnderWay < MOST_CALLS_UNDER_WAY) {
             List<WorkerCall> callers = asManyAsFit(queued);
             callers.forEach(_ -> queued.remove());
@@ -232,7 +233,7 @@ final class Claims {
                 working.put(caller.worker, haveRivals);
                 if (caller.canAnnounce || Arrays.stream(grant).noneMatch(TaskCalls::isToAnnounce)) {
                     served.add(caller);
-                    results.put(caller, Values.result(grant));
+                    results.put(caller, Values.result(asToldTo(caller, grant)));
                 } else {
                     announceFor(port, caller, TaskCalls.tasksIn(grant));
                 }
@@ -241,6 +242,18 @@ final class Claims {
         }
         noteUnclaimed(grants[0]);
         WorkerCall.answer(served, caller -> Objects.requireNonNull(results.get(caller)));
+    }
+
+    /** Tasks that must be announced finish one by one, or the set could not tell which of them kills its workers. */
+    private static long[] asToldTo(WorkerCall caller, long[] grant) {
+        if (!caller.canFinishTogether
+                || grant.length == 1
+                || Arrays.stream(grant).anyMatch(TaskCalls::isToAnnounce)) {
+            return grant;
+        }
+        long[] marked = Arrays.copyOf(grant, grant.length + 1);
+        marked[grant.length] = TaskCalls.MAY_FINISH_TOGETHER;
+        return marked;
     }
 
     /** Or a task that kills such workers would never use up its attempts. */
@@ -257,7 +270,7 @@ final class Claims {
         idle.removeIf(caller -> caller.gone.getAsBoolean());
         if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long wanted) {
             List<WorkerCall> woken = new ArrayList<>();
-            while (woken.size() < wanted && !idle.isEmpty()) {
+            while (!idle.isEmpty() && (woken.size() < wanted || idle.getFirst().isOfTeam)) {
                 woken.add(idle.removeFirst());
             }
             WorkerCall.answer(woken, NO_TASKS);

@@ -12,25 +12,53 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A map's key that a worker will read once its set is done. The node reads it once for all who asked, and sends it with
  * the news, which saves each a round trip. A worker that is told only the news reads the key itself.
  */
 record FinalRead(String map, String key) {
-    /** Tells workers that all tasks are done. The read begins only now, so it sees every task's writes. */
-    static void answerDone(BatcherPort port, long namespace, Collection<WorkerCall> workers) {
-        List<WorkerCall> plain = new ArrayList<>();
-        Map<FinalRead, List<WorkerCall>> readers = new LinkedHashMap<>();
-        for (WorkerCall worker : workers) {
-            FinalRead read = worker.finalRead;
-            (read == null ? plain : readers.computeIfAbsent(read, _ -> new ArrayList<>())).add(worker);
+    private record Wish(boolean handover, @Nullable FinalRead key) {}
+
+    /**
+     * Tells workers that all tasks are done. The reads begin only now, so they see every task's writes. The answer is null, or a
+     * list of the set's handover for a team's worker, and then the key's value.
+     */
+    static void answerDone(BatcherPort port, SetAddress set, Collection<WorkerCall> workers) {
+        Map<Wish, List<WorkerCall>> byWish = new LinkedHashMap<>();
+        byWish.put(new Wish(false, null), new ArrayList<>());
+        workers.forEach(
+                worker -> byWish.computeIfAbsent(new Wish(worker.isOfTeam, worker.finalRead), _ -> new ArrayList<>())
+                        .add(worker));
+        byWish.forEach((wish, same) -> {
+            List<ByteWriter> reads = new ArrayList<>();
+            if (wish.handover) {
+                reads.add(set.reading("handover"));
+            }
+            if (wish.key != null) {
+                reads.add(wish.key.callIn(set.namespace()));
+            }
+            answerAfter(reads, port, same);
+        });
+    }
+
+    private static void answerAfter(List<ByteWriter> reads, BatcherPort port, List<WorkerCall> workers) {
+        if (reads.isEmpty()) {
+            WorkerCall.answer(workers, CommonResults.NULL);
         }
-        WorkerCall.answer(plain, CommonResults.NULL);
-        readers.forEach((read, same) -> port.call(
-                read.callIn(namespace),
-                () -> WorkerCall.moveOn(same),
-                result -> WorkerCall.answer(same, inList(result))));
+        SortedMap<Integer, byte[]> results = new TreeMap<>();
+        for (int i = 0; i < reads.size(); i++) {
+            int place = i;
+            port.call(reads.get(i), () -> WorkerCall.moveOn(workers), result -> {
+                results.put(place, result);
+                if (results.size() == reads.size()) {
+                    WorkerCall.answer(workers, inList(results.values()));
+                }
+            });
+        }
     }
 
     private ByteWriter callIn(long namespace) {
@@ -40,12 +68,18 @@ record FinalRead(String map, String key) {
         return call;
     }
 
-    /** Bulk is left to ordinary reads, which are paced. */
-    private static byte[] inList(byte[] result) {
-        if (!SetAddress.isOk(result) || result.length >= Frames.BULK_BYTES) {
+    /** Bulk is left to ordinary reads, which are paced. So is all that follows it. */
+    private static byte[] inList(Collection<byte[]> results) {
+        List<byte[]> sent = results.stream()
+                .takeWhile(result -> SetAddress.isOk(result) && result.length < Frames.BULK_BYTES)
+                .toList();
+        if (sent.isEmpty()) {
             return CommonResults.NULL;
         }
-        ByteWriter list = new ByteWriter(2 + result.length).u8(Status.OK.code()).u8(Values.LIST);
-        return list.varint(1).raw(result, 1, result.length - 1).toArray();
+        int bytes = sent.stream().mapToInt(result -> result.length).sum();
+        ByteWriter list =
+                new ByteWriter(2 + bytes).u8(Status.OK.code()).u8(Values.LIST).varint(sent.size());
+        sent.forEach(result -> list.raw(result, 1, result.length - 1));
+        return list.toArray();
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,20 @@ final class WorkerCall {
     /** False for a client of version 6, which cannot read a grant that asks it to announce a task. */
     boolean canAnnounce;
 
+    /** Whether it may be told that {@code finish-all} is there. */
+    boolean canFinishTogether;
+
     @Nullable
     FinalRead finalRead;
+
+    boolean isOfTeam;
+
+    /** What takes its answer, if it is one of several attempts in one call. */
+    @Nullable
+    Consumer<byte[]> joint;
+
+    /** Whether the next of those attempts comes at once, so that its batch is not yet complete. */
+    boolean isFollowed;
 
     /** False once it has done all the tasks that it asked for. */
     boolean hasMoreToDo = true;
@@ -72,13 +85,27 @@ final class WorkerCall {
         this.gone = gone;
     }
 
+    /** The set may have heard of its death already, so a task that it got now would wait for a whole lease. */
+    boolean diedAfterFinishing() {
+        return task != NO_TASK && gone.getAsBoolean();
+    }
+
     static void answer(Collection<WorkerCall> callers, byte[] result) {
         answer(callers, _ -> result);
     }
 
     static void answer(Collection<WorkerCall> callers, Function<WorkerCall, byte[]> results) {
         callers.forEach(caller -> caller.result = results.apply(caller));
-        onTheirThreads(callers, (port, caller) -> port.answer(caller.tag, caller.result));
+        onTheirThreads(callers, (_, caller) -> caller.tell(caller.result));
+    }
+
+    /** Only on its port's thread. */
+    void tell(byte[] answer) {
+        if (joint == null) {
+            port.answer(tag, answer);
+        } else {
+            joint.accept(answer);
+        }
     }
 
     /** Passes on the refusal of a call that was made for them. After any other failure, they must ask again. */

@@ -7,6 +7,7 @@ import io.muster.node.bulk.Inlet;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.tasks.Claim;
 import io.muster.objects.tasks.CountAndJob;
+import io.muster.objects.tasks.TeamTerms;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
@@ -16,12 +17,15 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import io.muster.state.core.Slots;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -33,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the calls that one relay's workers make about tasks, and takes them to the node's batcher for their set. */
 public final class WorkerCalls {
     private static final byte[] TYPE = TaskCalls.TYPE.getBytes(UTF_8);
-    private static final Set<String> WORKERS_METHODS = Set.of("claim", "hold", "part", "finish");
+    private static final Set<String> WORKERS_METHODS = Set.of("claim", "hold", "part", "finish", "finish-all");
     private static final Set<String> NODES_METHODS = Set.of(
             "grant",
             "grant-next",
@@ -60,10 +64,13 @@ public final class WorkerCalls {
     private final AttemptBatchers batchers;
     private final BatcherPort port;
     private final LongSupplier largestAttemptBytes;
+    private final BooleanSupplier isRaised;
 
     private record Loop(SetAddress set, long worker) {}
 
-    public WorkerCalls(AttemptBatchers batchers, BatcherPort port, LongSupplier largestAttemptBytes) {
+    public WorkerCalls(
+            AttemptBatchers batchers, BatcherPort port, LongSupplier largestAttemptBytes, BooleanSupplier isRaised) {
+        this.isRaised = isRaised;
         this.largestAttemptBytes = largestAttemptBytes;
         this.batchers = batchers;
         this.port = port;
@@ -104,13 +111,16 @@ public final class WorkerCalls {
                     : batchers.nanos() + TimeUnit.MILLISECONDS.toNanos(limit);
             WorkerCall caller = new WorkerCall(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
             caller.canAnnounce = canAnnounce;
+            caller.canFinishTogether = canAnnounce && isRaised.getAsBoolean();
             switch (method) {
                 case "claim" -> {
-                    readClaim(caller, arguments, in);
+                    readClaim(caller, arguments, in, countAndJob.count());
                     batchers.batcherOf(set, countAndJob, port).claim(caller);
                 }
                 case "hold" ->
                     hold(batchers.batcherOf(set, countAndJob, port), caller, arguments, required(inlet, arguments));
+                case "finish-all" ->
+                    finishAll(batchers.batcherOf(set, countAndJob, port), caller, arguments, in, slots);
                 case "part" -> part(set, caller, arguments, in, required(inlet, arguments));
                 default -> {
                     try {
@@ -275,7 +285,7 @@ public final class WorkerCalls {
         }
         int bytes = in.remaining();
         List<AttemptWrite> writes = readWrites(List.of(in), slots);
-        readAnyClaim(caller, arguments, in);
+        readAnyClaim(caller, arguments, in, batcher.count);
         if (bytes > largestAttemptBytes.getAsLong() && !caller.isRetry) {
             putOffOrRefuse(batcher, caller, bytes);
             return;
@@ -284,12 +294,41 @@ public final class WorkerCalls {
         freeIfItThrows(free, () -> batchers.finish(batcher, caller, writes, free));
     }
 
+    /** Reads {@code (TASK WRITES)...}. */
+    private void finishAll(
+            AttemptBatcher batcher, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots) {
+        if (!isRaised.getAsBoolean()) { // Its worker has come from a node that heard of the raise sooner.
+            throw new Refusal(Status.NOT_SENT, Versions.needsRaise("finishing tasks together"));
+        }
+        if (in.remaining() > TaskCalls.MAX_JOINT_BYTES) {
+            throw arguments.bad("the attempts take more than " + TaskCalls.MAX_JOINT_BYTES + " bytes");
+        }
+        boolean fits = in.remaining() <= largestAttemptBytes.getAsLong();
+        SequencedMap<Integer, List<AttemptWrite>> attempts = new LinkedHashMap<>();
+        do {
+            int task = (int) arguments.integer("TASK", 0, batcher.count - 1L);
+            if (attempts.put(task, readWrites(List.of(in), slots)) != null || attempts.size() > TaskCalls.MAX_BATCH) {
+                throw arguments.bad("it takes " + TaskCalls.MAX_BATCH + " tasks at most, each once");
+            }
+        } while (in.hasMore());
+        JointFinish joint = new JointFinish(caller, attempts.size());
+        int last = attempts.lastEntry().getKey();
+        attempts.forEach((task, writes) -> {
+            WorkerCall attempt = joint.attemptAt(task, task != last);
+            freeIfItThrows(null, () -> {
+                if (!fits || !batchers.tryAdd(batcher, attempt, writes, null)) {
+                    attempt.tell(WorkerCall.NO_ROOM_YET);
+                }
+            });
+        });
+    }
+
     private void finishHeld(
             AttemptBatcher batcher, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots, Inlet inlet) {
         long id = arguments.integer("ID");
         long[] sizes = arguments.longs("SIZES");
         caller.isRetry |= arguments.bool("MAY_COUNT");
-        readAnyClaim(caller, arguments, in);
+        readAnyClaim(caller, arguments, in, batcher.count);
         Loop loop = new Loop(batcher.set, caller.worker);
         HeldParts attempt = inlet.attemptOf(loop);
         if (attempt == null || attempt.id != id || !attempt.hasAll(sizes)) {
@@ -323,16 +362,20 @@ public final class WorkerCalls {
         return writes;
     }
 
-    private static void readAnyClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
+    private void readAnyClaim(WorkerCall caller, Arguments arguments, ByteReader in, int count) {
         if (in.hasMore()) {
-            readClaim(caller, arguments, in);
+            readClaim(caller, arguments, in, count);
         }
     }
 
     /** It is checked here, since a bad one would spoil the call that it shares. */
-    private static void readClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
+    private void readClaim(WorkerCall caller, Arguments arguments, ByteReader in, int count) {
         int start = in.position();
-        Claim claim = Claim.read(caller.worker, arguments);
+        Claim claim = Claim.read(caller.worker, arguments, count, true);
+        TeamTerms team = claim.team();
+        if (team != null && !isRaised.getAsBoolean()) {
+            throw new Refusal(Status.FAILED, Versions.needsRaise("a team"));
+        }
         int length = in.position() - start;
         if (in.hasMore()) {
             caller.finalRead = new FinalRead(arguments.text("MAP"), arguments.text("KEY"));
@@ -343,6 +386,7 @@ public final class WorkerCalls {
         caller.claim = out.raw(in.array(), start, length).toArray();
         caller.tasksWanted = claim.tasks();
         long[] hint = claim.hint();
-        caller.hasMoreToDo = hint == null || hint.length > 0;
+        caller.isOfTeam = team != null;
+        caller.hasMoreToDo = team != null ? team.wantsMore() : hint == null || hint.length > 0;
     }
 }

@@ -21,6 +21,11 @@ public interface SinceVersion7 {
         return isSinceVersion7();
     }
 
+    /** Before, a claim of tasks could not be a team's. */
+    default boolean knowsTeams() {
+        return isSinceVersion7();
+    }
+
     /** Before, a full node refused a worker's report of a failed attempt, whose lease then lapsed as if the worker had died. */
     default boolean recordsFailuresWhenFull() {
         return isSinceVersion7();

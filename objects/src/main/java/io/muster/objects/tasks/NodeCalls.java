@@ -44,7 +44,8 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         int wanted = countAndJob.count();
         List<Claim> claims = new ArrayList<>();
         while (arguments.hasMore()) {
-            claims.add(Claim.read(arguments.integer("WORKER"), arguments));
+            claims.add(Claim.read(
+                    arguments.integer("WORKER"), arguments, wanted, call.rules().knowsTeams()));
         }
         set.requireLive(countAndJob);
         Schedule live = set.joined ? set.schedule : new Schedule(wanted);

@@ -36,6 +36,9 @@ final class OpenTask {
     /** It gets no attempt before this: never while it is reserved, and not at once when it is freed. */
     long restsUntil = Long.MIN_VALUE;
 
+    /** Whether it was behind the first task of a lease that lapsed. Its worker may have got to it without telling the set. */
+    boolean mayHaveKilled;
+
     private int errors;
     private long failedAt;
     private String failedBy = "";

@@ -64,8 +64,11 @@ final class Pace {
 
     /** How long unclaimed tasks are kept for the workers that may be about to ask for them. */
     long graceMillis(int unclaimedTasks) {
-        long forClaims = LEAST_PATIENCE_MILLIS + Math.min(unclaimedTasks, 10_000) / CLAIMS_PER_MILLI;
-        return Math.max(forClaims, meanMillis() / 4);
+        return Math.max(forClaimsMillis(unclaimedTasks), meanMillis() / 4);
+    }
+
+    static long forClaimsMillis(int tasks) {
+        return LEAST_PATIENCE_MILLIS + Math.min(tasks, 10_000) / CLAIMS_PER_MILLI;
     }
 
     void write(ByteWriter out) {

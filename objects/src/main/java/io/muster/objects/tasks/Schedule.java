@@ -13,8 +13,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which worker gets which task, and knows which tasks have been won. Claims and wins take constant time. What
@@ -53,6 +55,9 @@ final class Schedule {
 
     /** The open tasks that wanted another attempt at the last review. */
     private final Set<Integer> offered = new LinkedHashSet<>();
+
+    /** Null unless the set is a team's level. */
+    private @Nullable Holdings holdings;
 
     private boolean duplicates = true;
     private int maxAttempts = DEFAULT_MAX_ATTEMPTS;
@@ -138,15 +143,22 @@ final class Schedule {
         long holders =
                 claims.stream().mapToLong(claim -> claim.holder().length()).sum();
         long tasks = Math.min(wanted, (long) unclaimed() + offered.size());
-        return tasks == 0
-                ? 0
-                : (OpenTask.BYTES + 64) * tasks + OpenTask.BYTES * Math.min(tasks, claims.size()) + 2 * holders;
+        long seats = claims.stream()
+                .filter(claim -> holdings == null ? claim.team() != null : !holdings.isSeated(claim.worker()))
+                .mapToLong(claim -> Holdings.bytesFor(claim, unclaimed.count()))
+                .sum();
+        long leases = (OpenTask.BYTES + 64) * tasks + OpenTask.BYTES * Math.min(tasks, claims.size()) + 2 * holders;
+        return seats + (tasks == 0 ? 0 : leases);
     }
 
     /** A worker that still holds tasks cannot have heard of them, so it is given the same again. */
     List<OpenTask> grant(Claim claim, LogRules rules, long now) throws Hopeless {
         duplicates &= claim.duplicates();
         maxAttempts = claim.maxAttempts() == 0 ? maxAttempts : claim.maxAttempts();
+        if (holdings == null && claim.team() != null) {
+            holdings = new Holdings(unclaimed, pace, now);
+        }
+        Seat seat = holdings == null ? null : holdings.seatFor(claim, now);
         Lease held = taskLeases.leaseOf(claim.worker());
         if (held != null) {
             renew(held, now);
@@ -154,6 +166,37 @@ final class Schedule {
         }
         Lease lease = new Lease(claim.worker(), claim.holder(), claim.leaseMillis(), now);
         lease.announced = rules.blamesOnlyAnnouncedTasks() ? Lease.NO_TASK : Lease.ANY_TASK;
+        if (holdings != null && seat != null) {
+            pickForTeam(lease, claim, holdings, seat, now);
+        } else {
+            pickByHint(lease, claim, rules, now);
+        }
+        if (!lease.tasks.isEmpty()) {
+            taskLeases.add(lease);
+            for (OpenTask task : lease.tasks) {
+                task.attempts++;
+                task.grantedAt = now;
+            }
+            reviewAt = Math.min(reviewAt, Math.min(lease.expiry, wantedAt(lease.tasks.get(0))));
+        }
+        return lease.tasks;
+    }
+
+    private void pickForTeam(Lease lease, Claim claim, Holdings team, Seat seat, long now) throws Hopeless {
+        OptionalInt own = team.ownTask(seat);
+        OptionalInt task = own.isPresent() ? own : team.movableTask(seat, now);
+        if (own.isPresent() || ((task.isPresent() || hasOffers()) && team.hasPick(seat, now))) {
+            if (task.isPresent()) {
+                lease.add(open(task.getAsInt()));
+            } else {
+                addOffered(lease, claim, now);
+            }
+        }
+        team.onGrant(seat, lease.tasks);
+        reviewSoon(now);
+    }
+
+    private void pickByHint(Lease lease, Claim claim, LogRules rules, long now) throws Hopeless {
         int room = Math.min(claim.tasks(), MAX_OPEN - taskLeases.tasks().size());
         long[] hint = claim.hint();
         boolean isThrough =
@@ -170,15 +213,6 @@ final class Schedule {
         if (lease.tasks.isEmpty() && !offered.isEmpty()) {
             addOffered(lease, claim, now);
         }
-        if (!lease.tasks.isEmpty()) {
-            taskLeases.add(lease);
-            for (OpenTask task : lease.tasks) {
-                task.attempts++;
-                task.grantedAt = now;
-            }
-            reviewAt = Math.min(reviewAt, Math.min(lease.expiry, wantedAt(lease.tasks.get(0))));
-        }
-        return lease.tasks;
     }
 
     /**
@@ -186,7 +220,7 @@ final class Schedule {
      * it at once. That costs a call, so a task's first holder is spared it, unless the set allows few attempts.
      */
     boolean needsAnnouncing(OpenTask task) {
-        return task.leases.size() > 1 || maxAttempts < DEFAULT_MAX_ATTEMPTS;
+        return task.leases.size() > 1 || task.mayHaveKilled || maxAttempts < DEFAULT_MAX_ATTEMPTS;
     }
 
     /** A task that has failed or is running elsewhere goes alone, so that no others are stuck behind it. */
@@ -217,8 +251,15 @@ final class Schedule {
     }
 
     OpenTask open(int index) {
-        unclaimed.take(index);
+        take(index);
         return taskLeases.open(new OpenTask(index));
+    }
+
+    private void take(int index) {
+        unclaimed.take(index);
+        if (holdings != null) {
+            holdings.onTaken(index);
+        }
     }
 
     /** When the task should get another attempt. Each holder beyond two makes the wait four times as long. */
@@ -231,8 +272,9 @@ final class Schedule {
             return NEVER;
         }
         long leaseMillis = task.leases.get(task.leases.size() - 1).millis;
-        long lateAt =
-                task.grantedAt + (pace.lateAfterMillis(leaseMillis) << (2 * Math.min(Math.max(0, holders - 2), 8)));
+        long patience =
+                pace.lateAfterMillis(leaseMillis) + (holdings == null ? 0 : holdings.extraPatienceMillis(task.index));
+        long lateAt = task.grantedAt + (patience << (2 * Math.min(Math.max(0, holders - 2), 8)));
         return Math.max(Math.max(task.retryAt(), lateAt), stalledAt());
     }
 
@@ -249,7 +291,7 @@ final class Schedule {
     void win(int index, long now) {
         OpenTask task = taskLeases.task(index);
         if (task == null) {
-            unclaimed.take(index);
+            take(index);
             return;
         }
         if (task.isReserved()) {
@@ -353,7 +395,7 @@ final class Schedule {
             held.announce(index);
             renew(held, now);
         } else {
-            release(wanted.worker, now);
+            endLease(wanted.worker, now);
             wanted.add(task);
             taskLeases.add(wanted);
             task.attempts++;
@@ -370,7 +412,35 @@ final class Schedule {
         taskLeases.renew(lease, now);
     }
 
+    /** The worker's loop has ended. */
     void release(long worker, long now) {
+        vacate(worker, now);
+        endLease(worker, now);
+    }
+
+    /** The worker gives up its parts, but may yet finish the task that it is at. */
+    void vacate(long worker, long now) {
+        if (holdings != null) {
+            holdings.vacate(worker);
+            reviewSoon(now);
+        }
+    }
+
+    /** The worker's process is gone, so its lease lapses now. */
+    void forfeit(long worker, long now) {
+        vacate(worker, now);
+        if (isWorking(worker)) {
+            Objects.requireNonNull(taskLeases.leaseOf(worker)).expiry = now;
+            reviewSoon(now);
+        }
+    }
+
+    /** Null unless the set is a team's level. */
+    byte @Nullable [] handover() {
+        return holdings == null ? null : holdings.handover().toBytes();
+    }
+
+    private void endLease(long worker, long now) {
         Lease lease = taskLeases.leaseOf(worker);
         if (lease != null) {
             taskLeases.end(lease);
@@ -435,6 +505,9 @@ final class Schedule {
         wanted.sort(Comparator.comparingInt(OpenTask::liveLeases).thenComparingInt(OpenTask::failures));
         offered.clear();
         wanted.forEach(task -> offered.add(task.index));
+        if (holdings != null) {
+            holdings.review(worker -> taskLeases.leaseOf(worker) != null && !isWorking(worker), hasOffers(), now);
+        }
         reviewAt = Math.max(next, now + reviewInterval());
     }
 
@@ -448,11 +521,18 @@ final class Schedule {
 
     /** When idle workers should claim again, if no review comes first. */
     long workAt(long now) {
-        return !offered.isEmpty() ? now : taskLeases.tasks().size() < MAX_OPEN ? unclaimed.availableAt(now) : NEVER;
+        if (hasOffers()) {
+            return now;
+        }
+        if (holdings != null) {
+            return holdings.nextMoveAt();
+        }
+        return taskLeases.tasks().size() < MAX_OPEN ? unclaimed.availableAt(now) : NEVER;
     }
 
+    /** How many idle workers should. All of a team's do, since a node cannot tell which of them may have a part. */
     long available(long now) {
-        return offered.size() + unclaimed.available(now);
+        return holdings != null ? Integer.MAX_VALUE : offered.size() + unclaimed.available(now);
     }
 
     void describe(Map<String, Object> status, long now, LogRules rules) {
@@ -478,6 +558,9 @@ final class Schedule {
         pace.shiftTimes(millis);
         reviewAt = 0;
         unclaimed.shiftTimes(millis);
+        if (holdings != null) {
+            holdings.shiftTimes(millis);
+        }
     }
 
     void save(RecordRuns records) {
@@ -489,6 +572,9 @@ final class Schedule {
         taskLeases.save(records, TASK, LEASE);
         tracebacks.save(records);
         shares.save(records);
+        if (holdings != null) {
+            holdings.save(records);
+        }
         records.addNow(
                 RESTING,
                 taskLeases.tasks().stream()
@@ -514,6 +600,11 @@ final class Schedule {
             case TASK -> taskLeases.open(OpenTask.read(in));
             case LEASE -> taskLeases.restoreLease(in);
             case TaskLeases.ANNOUNCED -> taskLeases.restoreAnnounced(in);
+            case TaskLeases.MAY_HAVE_KILLED -> taskLeases.restoreMayHaveKilled(in);
+            case Holdings.PROGRESS, Holdings.SEAT -> {
+                holdings = holdings == null ? new Holdings(unclaimed, pace, 0) : holdings;
+                holdings.restore(tag, in);
+            }
             case RESTING -> rest(in.natural(), in.i64());
             case OFFERED -> offered.add(in.natural());
             default -> throw RecordRuns.unknown(tag);
@@ -524,6 +615,7 @@ final class Schedule {
         return 900
                 + unclaimed.bytes()
                 + shares.bytes()
+                + (holdings == null ? 0 : holdings.bytes())
                 + taskLeases.bytes()
                 + tracebacks.bytes()
                 + 64L * offered.size();

@@ -38,6 +38,7 @@ final class SetState {
     private static final int TOOK = 28;
     private static final int REPAIR = 40;
     private static final int JOB_DIGEST = 42;
+    private static final int HANDOVER = 45;
 
     final Commits commits = new Commits();
     final StagingLeases staging = new StagingLeases();
@@ -72,6 +73,9 @@ final class SetState {
     String abortMessage;
 
     boolean deleted;
+
+    /** The {@link Handover} of a team's level that is done. */
+    byte @Nullable [] handover;
 
     /** Why failed attempts have stopped it. It keeps its schedule and its decisions, so that it can be reopened. */
     private @Nullable String haltMessage;
@@ -212,6 +216,7 @@ final class SetState {
         boolean wasDone =
                 joined && (isDone() || isDoneAndDeleted()) && call.rules().hasTurns();
         deleted = true;
+        handover = null;
         abortMessage = wasDone ? TaskCalls.DONE_AND_DELETED : DELETED_MESSAGE;
         end(Status.DELETED.result(abortMessage), call);
     }
@@ -318,6 +323,9 @@ final class SetState {
         if (!jobDigest.isEmpty()) {
             records.add(JOB_DIGEST, new ByteWriter().text(jobDigest));
         }
+        if (handover != null) {
+            records.add(HANDOVER, new ByteWriter().blob(handover));
+        }
         if (schedule != null) {
             schedule.save(records);
         }
@@ -337,6 +345,7 @@ final class SetState {
                     haltMessage = halted.isEmpty() ? null : halted;
                 }
                 case JOB_DIGEST -> jobDigest = part.text();
+                case HANDOVER -> handover = part.blob();
                 case TOOK -> tookMillis = part.varint();
                 case SetWaves.PROGRESS, SetWaves.HOME, SetWaves.RESERVATION, SetWaves.RIVAL ->
                     wavesOf(Objects.requireNonNull(schedule), 0).restore(tag, part);
@@ -400,6 +409,7 @@ final class SetState {
         return 340
                 + text
                 + 2L * jobDigest.length()
+                + (handover == null ? 0 : 24 + handover.length)
                 + 48L * cutOff.size()
                 + commits.bytes()
                 + precedence.bytes()

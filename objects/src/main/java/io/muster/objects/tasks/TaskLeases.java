@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The open tasks, and the leases under which workers hold them. A lease lasts as long as it has a task. */
 final class TaskLeases {
     static final int ANNOUNCED = 44;
+    static final int MAY_HAVE_KILLED = 48;
 
     private final Map<Integer, OpenTask> tasks = new LinkedHashMap<>();
     private final Map<Long, Lease> leases = new LinkedHashMap<>();
@@ -89,7 +90,10 @@ final class TaskLeases {
                 lease.lapsed = true;
                 liveLeases--;
                 List<OpenTask> behind = lease.tasks.subList(1, lease.tasks.size());
-                behind.forEach(task -> task.leases.remove(lease));
+                for (OpenTask task : behind) {
+                    task.leases.remove(lease);
+                    task.mayHaveKilled |= lease.announced != Lease.ANY_TASK;
+                }
                 behind.clear();
             } else if (!lease.lapsed) {
                 next = Math.min(next, lease.expiry);
@@ -120,6 +124,16 @@ final class TaskLeases {
                         .filter(lease -> lease.announced != Lease.ANY_TASK)
                         .toList(),
                 (lease, out) -> out.i64(lease.worker).signed(lease.announced));
+        records.add(
+                MAY_HAVE_KILLED,
+                tasks.values().stream()
+                        .filter(task -> task.mayHaveKilled)
+                        .mapToLong(task -> task.index)
+                        .toArray());
+    }
+
+    void restoreMayHaveKilled(ByteReader in) {
+        Objects.requireNonNull(tasks.get(in.natural())).mayHaveKilled = true;
     }
 
     void restoreAnnounced(ByteReader in) {

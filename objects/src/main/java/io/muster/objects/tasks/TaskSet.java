@@ -28,39 +28,40 @@ import java.util.Map;
  */
 public final class TaskSet implements LiveObject {
     public static final DeclaredType TYPE = new DeclaredType(
-            TaskCalls.TYPE,
-            TaskSet::new,
-            Map.ofEntries(
-                    entry("grant", GROWS),
-                    entry("grant-next", SHRINKS),
-                    entry("watch", UPDATES),
-                    entry("decide", UPDATES),
-                    entry("applied", SHRINKS),
-                    entry("settle", SHRINKS),
-                    entry("is-won", SHRINKS),
-                    entry("lease-staging", SHRINKS),
-                    entry("end-staging", SHRINKS),
-                    entry("reserve", UPDATES),
-                    entry("attend", SHRINKS),
-                    entry("await-rivals", UPDATES),
-                    // A wave's own pieces may have filled the node.
-                    entry("decide-wave", SHRINKS),
-                    entry("give-up", SHRINKS),
-                    entry("dismiss", SHRINKS),
-                    entry("renew", UPDATES),
-                    entry("hold", UPDATES),
-                    entry("release", UPDATES),
-                    entry("fail", UPDATES),
-                    entry("await", UPDATES),
-                    entry("status", READS),
-                    entry("failures", READS),
-                    entry("unwritten", READS),
-                    entry("reopen", UPDATES),
-                    entry("abort", UPDATES),
-                    // These three reach the set only from logs of format 2.
-                    entry("join", GROWS),
-                    entry("commit", UPDATES),
-                    entry("finish", UPDATES)));
+                    TaskCalls.TYPE,
+                    TaskSet::new,
+                    Map.ofEntries(
+                            entry("grant", GROWS),
+                            entry("grant-next", SHRINKS),
+                            entry("watch", UPDATES),
+                            entry("decide", UPDATES),
+                            entry("applied", SHRINKS),
+                            entry("settle", SHRINKS),
+                            entry("is-won", SHRINKS),
+                            entry("lease-staging", SHRINKS),
+                            entry("end-staging", SHRINKS),
+                            entry("reserve", UPDATES),
+                            entry("attend", SHRINKS),
+                            entry("await-rivals", UPDATES),
+                            // A wave's own pieces may have filled the node.
+                            entry("decide-wave", SHRINKS),
+                            entry("give-up", SHRINKS),
+                            entry("dismiss", SHRINKS),
+                            entry("renew", UPDATES),
+                            entry("hold", UPDATES),
+                            entry("release", UPDATES),
+                            entry("fail", UPDATES),
+                            entry("await", UPDATES),
+                            entry("status", READS),
+                            entry("failures", READS),
+                            entry("unwritten", READS),
+                            entry("reopen", UPDATES),
+                            entry("abort", UPDATES),
+                            // These three reach the set only from logs of format 2.
+                            entry("join", GROWS),
+                            entry("commit", UPDATES),
+                            entry("finish", UPDATES)))
+            .withMethodsSince(7, Map.of("vacate", SHRINKS, "forfeit", SHRINKS, "handover", READS));
 
     private final SetState set = new SetState();
 
@@ -78,6 +79,7 @@ public final class TaskSet implements LiveObject {
         return switch (method) {
             case "renew", "release" -> rules.keepsTaskLeasesWhenOverfull();
             case "fail" -> rules.recordsFailuresWhenFull();
+            case "vacate", "forfeit" -> rules.knowsTeams();
             default -> false;
         };
     }
@@ -104,6 +106,11 @@ public final class TaskSet implements LiveObject {
             call.complete(new NodeCalls(set).unwritten(arguments));
             return;
         }
+        if (call.method().equals("handover")) {
+            arguments.end();
+            call.complete(Values.result(set.handover));
+            return;
+        }
         boolean wasRunning = set.schedule != null;
         boolean wasJoined = set.joined;
         change(arguments, call);
@@ -112,6 +119,7 @@ public final class TaskSet implements LiveObject {
         }
         if (set.done == set.count && set.schedule != null) {
             call.onlyRoundEnded(call.now() - set.joinedAt, set.schedule.latecomers);
+            set.handover = set.schedule.handover();
             set.end(CommonResults.NULL, call);
         }
         if (wasRunning && set.schedule == null && call.rules().hasWaves()) {
@@ -137,6 +145,7 @@ public final class TaskSet implements LiveObject {
             case "dismiss" -> new WaveCalls(set).dismiss(arguments, call);
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);
+            case "vacate", "forfeit" -> partWithWorker(arguments, call);
             case "hold" -> call.complete(CommonResults.of(hold(arguments, call)));
             case "abort" -> {
                 String reason = arguments.hasMore() ? ": " + arguments.text("REASON") : "";
@@ -210,6 +219,19 @@ public final class TaskSet implements LiveObject {
         lease.announced = call.rules().blamesOnlyAnnouncedTasks() ? task : Lease.ANY_TASK;
         call.reserve(lease.bytes());
         return set.schedule != null && set.schedule.hold(lease, task, call.now());
+    }
+
+    /** Without a worker, {@code forfeit} only uses up its call's identity. */
+    private void partWithWorker(Arguments arguments, Invocation call) {
+        boolean isDead = call.method().equals("forfeit");
+        Long worker = isDead && !arguments.hasMore() ? null : arguments.integer("WORKER");
+        arguments.end();
+        if (worker != null && set.schedule != null && isDead) {
+            set.schedule.forfeit(worker, call.now());
+        } else if (worker != null && set.schedule != null) {
+            set.schedule.vacate(worker, call.now());
+        }
+        call.complete(CommonResults.NULL);
     }
 
     private void changeLease(Arguments arguments, Invocation call) {

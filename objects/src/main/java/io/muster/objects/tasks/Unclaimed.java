@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** The tasks that have never been handed out. For a short grace, they are kept for the workers that will ask for them. */
 final class Unclaimed {
@@ -31,6 +32,14 @@ final class Unclaimed {
 
     int size() {
         return count - next - takenAboveNext.size();
+    }
+
+    int count() {
+        return count;
+    }
+
+    IntStream stream() {
+        return IntStream.range(next, count).filter(this::contains);
     }
 
     int taken() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** The generators of calls for every method of the built-in types. A new method needs a line here. */
 @SuppressWarnings("EnumOrdinal") // Calls carry ordinals.
@@ -202,6 +203,7 @@ final class Usages {
         type = "tasks";
         add("grant grant-next", "of one task", NAMES, s -> claim(s, s.payload(), 1));
         add("grant grant-next", "of many tasks", NONE, s -> claim(s, "ada", 50));
+        add("grant grant-next", "of a team", NONE, Usages::claimOfTeam);
         add("await", "", NONE, _ -> List.of(CROWD));
         add("watch", "", NONE, s -> after(granted(s), CROWD, 1));
         add("decide", "", RECEIPTS, s -> after(granted(s), CROWD, s.id(), s.task(), s.payload(), s.id()));
@@ -209,11 +211,11 @@ final class Usages {
         add("applied", "with an error", MESSAGES, s -> after(s.index == 0 ? decided(s) : 0, s.id(), s.payload()));
         add("settle", "", NONE, s -> after(granted(s), s.id(), -s.id()));
         add("is-won", "", NONE, s -> after(granted(s), s.index));
-        add("lease-staging end-staging release", "", NONE, s -> after(granted(s), s.id()));
+        add("lease-staging end-staging release vacate forfeit", "", NONE, s -> after(granted(s), s.id()));
         add("renew", "", NONE, s -> after(granted(s), s.id(), s.task()));
         add("hold", "", NAMES, s -> after(granted(s), -s.id(), s.index, s.payload(), LEASE_MILLIS));
         add("fail", "", MESSAGES, s -> after(granted(s), s.id(), s.index, s.payload(), traceback(s)));
-        add("status failures unwritten reopen", "", NONE, s -> after(decided(s)));
+        add("status failures unwritten handover reopen", "", NONE, s -> after(decided(s)));
         add("abort", "", MESSAGES, s -> after(granted(s), s.payload()));
         add("join", "", NONE, _ -> List.of(CROWD));
         add("commit finish", "", NONE, s -> after(s.prepare("join", CROWD), s.id(), s.index));
@@ -238,6 +240,26 @@ final class Usages {
 
     private static List<?> claim(Scene scene, Object holder, int tasks) {
         return List.of(CROWD * tasks, scene.id(), true, 0, holder, LEASE_MILLIS, tasks, true);
+    }
+
+    private static List<?> claimOfTeam(Scene scene) {
+        long[] held = LongStream.range(4L * scene.index, 4L * scene.index + 4).toArray();
+        return List.of(
+                4 * CROWD,
+                scene.id(),
+                true,
+                0,
+                "ada",
+                LEASE_MILLIS,
+                1,
+                true,
+                new byte[0],
+                false,
+                4,
+                100,
+                0,
+                true,
+                held);
     }
 
     private static Object granted(Scene scene) {

@@ -36,7 +36,7 @@ public enum MethodEffect {
         READ.isOf("latch", "count");
         READ.isOf("barrier", "status");
         READ.isOf("allreduce", "status");
-        READ.isOf("tasks", "status", "failures");
+        READ.isOf("tasks", "status", "failures", "handover");
         READ.isOf("value", "get");
         READ.isOf("queue", "size", "peek");
         READ.isOf("semaphore", "available");
@@ -48,7 +48,7 @@ public enum MethodEffect {
         ANONYMOUS_WAIT.isOf("barrier", "await");
         ANONYMOUS_ARRIVAL.isOf("barrier", "arrive");
         NAMED_ARRIVAL.isOf("allreduce", "reduce", "allgather", "broadcast");
-        WORK.isOf("tasks", "claim", "hold", "part", "finish");
+        WORK.isOf("tasks", "claim", "hold", "part", "finish", "finish-all");
         TAKE.isOf("queue", "take", "take-many");
         POLL.isOf("queue", "poll", "poll-many");
         RECEIVE.isOf("queue", "receive", "receive-many");

@@ -59,9 +59,11 @@ final class TaskLevel {
     private final Set<Integer> tasksThatThrew = new HashSet<>();
     private final Map<SimulatedProcess, Long> joinedAt = new HashMap<>();
     private @Nullable ModelResult firstSeen;
+    private String set;
 
     TaskLevel(String name, int count, double waveChance, World world, Dice dice) {
         this.name = name;
+        set = name;
         this.count = count;
         this.world = world;
         this.dice = dice;
@@ -71,7 +73,11 @@ final class TaskLevel {
     }
 
     Tasks tasks(Muster muster) {
-        return muster.tasks(name, count);
+        return muster.tasks(set, count);
+    }
+
+    void becomeLevelOf(String team, int number) {
+        set = team + "/" + number;
     }
 
     void requireOrder(WriteOrder order, long namespace) {

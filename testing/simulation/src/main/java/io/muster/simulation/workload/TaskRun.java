@@ -7,7 +7,9 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import io.muster.client.Namespace;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
+import io.muster.client.Team;
 import io.muster.protocol.Status;
+import io.muster.protocol.Versions;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -17,16 +19,21 @@ import io.muster.simulation.kernel.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Levels of tasks, on a platform whose workers die for good, freeze, dawdle, throw and leave. Whoever sees a level end
- * checks its writes, and they are checked again once every frozen worker has woken.
+ * checks its writes, and they are checked again once every frozen worker has woken. In some runs the workers are a team,
+ * and in some most tasks take no time, so that they finish together.
  */
 public final class TaskRun implements Workload {
+    private static final String TEAM = "team";
+
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
@@ -37,6 +44,10 @@ public final class TaskRun implements Workload {
     private final long taskTime;
     private final long leaseMillis;
     private final double mishapChance;
+    private final int count;
+    private final boolean isTeam;
+    private final boolean areTiny;
+    private final Map<SimulatedClient, Team<Integer>> teams = new HashMap<>();
 
     /** A fragile run's last. Its one task takes three leases once the faults are over, so that a lapse has no excuse. */
     private @Nullable TaskLevel longLevel;
@@ -53,7 +64,7 @@ public final class TaskRun implements Workload {
         this.namespace = namespace;
         int levelCount = dice.between(2, 6);
         int fleet = dice.between(2, 6);
-        int count = dice.between(1, 4 * fleet);
+        count = dice.between(1, 4 * fleet);
         for (int level = 0; level < levelCount; level++) {
             levels.add(new TaskLevel("level-" + level, count, 0, world, dice.split()));
             if (dice.chance(0.6)) {
@@ -66,6 +77,11 @@ public final class TaskRun implements Workload {
         taskTime = duration / levels.size() / Math.ceilDiv(count, fleet);
         leaseMillis = dice.oneOf(30, 200, 1500);
         mishapChance = dice.oneOf(0, 10, 30) / 100.0;
+        isTeam = dice.chance(0.4) && cluster.newestMap().clusterVersion() > Versions.PREVIOUS;
+        areTiny = !isTeam && dice.chance(0.4);
+        for (int number = 0; isTeam && number < levels.size(); number++) {
+            levels.get(number).becomeLevelOf(TEAM, number);
+        }
         for (int worker = 0; worker < fleet; worker++) {
             launch();
         }
@@ -120,14 +136,20 @@ public final class TaskRun implements Workload {
         TaskLevel level = levels.get(number);
         level.noteWorker(worker.process());
         latestLevel = Math.max(latestLevel, number);
-        Tasks tasks = level.tasks(worker.muster())
+        Team<Integer> team = isTeam && !level.equals(longLevel)
+                ? teams.computeIfAbsent(worker, _ -> worker.muster().team(TEAM, count, dice.oneOf(1, 2, count)))
+                : null;
+        Tasks tasks = (team == null ? level.tasks(worker.muster()) : team.level(number))
                 .withLease(Duration.ofMillis(leaseMillis))
                 .withMaxAttempts(isFragile() ? 1 : 1000)
-                .inBatchesOf(dice.oneOf(1, 1, 3))
+                .inBatchesOf(team != null ? 1 : areTiny ? dice.between(2, 10) : dice.oneOf(1, 1, 3))
                 .inPartsOf(dice.oneOf(8 << 20, 8 << 20, 100, 4000))
                 .heldBy(worker.toString());
-        boolean overlaps = dice.chance(0.3);
+        boolean overlaps = dice.chance(areTiny ? 0.8 : 0.3);
         tasks = overlaps ? tasks.overlapping() : tasks;
+        if (team != null && !finishing && dice.chance(mishapChance)) {
+            tasks = tasks.leavingAfter(Duration.ofNanos(dice.nextLong(4 * taskTime)));
+        }
         List<Integer> begun = new ArrayList<>();
         boolean[] left = {false};
         CompletableFuture<?> run = tasks.runAsync(task -> {
@@ -135,7 +157,10 @@ public final class TaskRun implements Workload {
                         level.checkWritten(begun.getLast(), worker);
                     }
                     begun.add(task.index());
-                    return attempt(worker, level, task, left);
+                    return team == null
+                            ? attempt(worker, level, task, left)
+                            : team.partAsync(task, part -> load(worker, part))
+                                    .thenCompose(_ -> attempt(worker, level, task, left));
                 })
                 .exceptionallyCompose(failure -> failure instanceof TaskLevel.WorkFailed
                         ? CompletableFuture.completedFuture(null)
@@ -144,12 +169,19 @@ public final class TaskRun implements Workload {
             world.note(worker, level + " -> " + result);
             if (isFragile() && result.status() == Status.ABORTED) {
                 reopen(worker, level, run, () -> work(worker, number));
-            } else if (left[0] || isPassing(result.status())) {
+            } else if (left[0] || (team != null && team.hasLeft() && result.isOk()) || isPassing(result.status())) {
                 worker.process().after(dice.nextLong(100 * MILLISECOND), () -> work(worker, number));
             } else {
                 level.check(result, worker, () -> work(worker, number + 1));
             }
         });
+    }
+
+    private CompletableFuture<Integer> load(SimulatedClient worker, int part) {
+        world.count(worker, "team's part loaded");
+        CompletableFuture<Integer> loaded = new CompletableFuture<>();
+        worker.process().after(finishing ? 0 : dice.nextLong(2 * taskTime), () -> loaded.complete(part));
+        return loaded;
     }
 
     /** Then one failed attempt aborts a set, and whoever hears of that reopens it. */
@@ -172,15 +204,15 @@ public final class TaskRun implements Workload {
         world.note(worker, "begins " + task + " of " + level);
         CompletableFuture<Object> done = new CompletableFuture<>();
         long time = drawTaskTime(level);
-        int mishap = !finishing && dice.chance(mishapChance) ? dice.nextInt(5) : -1;
-        if (mishap >= 2) {
+        int mishap = !finishing && dice.chance(mishapChance) ? dice.nextInt(6) : -1;
+        if (mishap >= 2 && mishap < 5) {
             // Often within the few milliseconds that its writes take.
             long when = dice.chance(0.6) ? time + dice.spread(1, 20 * MILLISECOND) : dice.nextLong(time + 1);
             worker.process().after(when, () -> strike(worker, mishap == 2));
         }
         worker.process().after(time, () -> {
             level.write(task, worker.toString());
-            left[0] = mishap == 0 || mishap == 1;
+            left[0] = mishap == 0 || mishap == 1 || mishap == 5;
             if (mishap == 0) {
                 world.count(worker, "task threw");
                 done.completeExceptionally(level.failureOf(task));
@@ -188,6 +220,8 @@ public final class TaskRun implements Workload {
             }
             if (mishap == 1) {
                 task.leave();
+            } else if (mishap == 5) {
+                task.handBack();
             }
             done.complete(task);
         });
@@ -198,7 +232,9 @@ public final class TaskRun implements Workload {
         if (level.equals(longLevel)) {
             return 3 * leaseMillis * MILLISECOND;
         }
-        return finishing ? 0 : dice.nextLong(2 * taskTime) * (dice.chance(0.05) ? 10 : 1);
+        return finishing || (areTiny && dice.chance(0.8))
+                ? 0
+                : dice.nextLong(2 * taskTime) * (dice.chance(0.05) ? 10 : 1);
     }
 
     private void strike(SimulatedClient worker, boolean dies) {
