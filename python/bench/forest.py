@@ -124,7 +124,8 @@ class Phases(logging.Handler):
         self._last = time.monotonic()
 
     def emit(self, record: logging.LogRecord) -> None:
-        name = "read" if record.getMessage().startswith("growing") else record.getMessage()
+        message = record.getMessage()
+        name = {"the": "listed", "growing": "read"}.get(message.partition(" ")[0], message)
         self.seconds[name], self._last = round(time.monotonic() - self._last, 2), time.monotonic()
 
 
