@@ -21,7 +21,7 @@ MOST_DRAWS = 8
 #: With which a driver prepares a table.
 THREADS = min(8, len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1)
 
-_CELLS_AT_ONCE = 1 << 18
+_CELLS_AT_ONCE, _ROWS_IN_CACHE = 1 << 18, 15_000
 _POISSON = numpy.searchsorted(
     numpy.cumsum([math.exp(-1) / math.factorial(k) for k in range(MOST_DRAWS)]), (numpy.arange(4096) + 0.5) / 4096
 ).astype(numpy.uint8)
@@ -87,12 +87,15 @@ class Lots(NamedTuple):
 
     def draws(self, seed: int) -> Array:
         """A Poisson sample, which needs no knowledge of other shards."""
-        tickets = self.tickets + scramble(numpy.array([seed], numpy.uint64))
-        drawn = numpy.zeros(len(tickets), numpy.uint8)
-        for copy in range(self.copies.max()):
-            drawn += _POISSON[(scramble(tickets + numpy.uint64(copy)) >> 52).view(numpy.int64)] * (self.copies > copy)
-        if self.chances is not None:
-            drawn *= (scramble(~tickets) >> 11) < self.chances * 2.0**53
+        drawn, salt = numpy.zeros(len(self.tickets), numpy.uint8), scramble(numpy.array([seed], numpy.uint64))
+        for first in range(0, len(drawn), _ROWS_IN_CACHE):
+            own = slice(first, first + _ROWS_IN_CACHE)
+            tickets, copies = self.tickets[own] + salt, self.copies[own]
+            for copy in range(copies.max()):
+                lots = (scramble(tickets + numpy.uint64(copy)) >> 52).view(numpy.int64)
+                drawn[own] += _POISSON.take(lots) * (copies > copy)
+            if self.chances is not None:
+                drawn[own] *= (scramble(~tickets) >> 11) < self.chances[own] * 2.0**53
         return drawn
 
     def weight_of_a_copy(self, weights: Array | None) -> Array:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy
 
 from .binning import Binned, Binning
-from .loops.layout import LEFT_CHILD
+from .loops.layout import GAP, LEFT_CHILD
 from .recipe import Recipe
 from .rows import Array, Lots
 from .shelf import Parcel
@@ -102,7 +102,9 @@ class Table:
         leaves = numpy.empty((min(most_leaves * rule.channels, (drawn + 1) * self._sums_of_a_row()), 2), numpy.int64)
         room = self._room_for(items[:drawn])
         node_count, sum_count, depth = depth_first.grow(self._cells, room, rule, seed, splits, leaves)
-        return Tree(seed, depth, splits[:node_count].copy(), leaves[:sum_count].copy(), rule.channels)
+        splits.resize((node_count, 4), refcheck=False)  # A copy of a full tree could take too much room.
+        leaves.resize((sum_count, 2), refcheck=False)
+        return Tree(seed, depth, splits, leaves, rule.channels)
 
     def _sums_of_a_row(self) -> int:
         return max(1, int(self._cells.amounts.shape[1])) + self._rule.counts_draws
@@ -123,7 +125,7 @@ class Table:
             histogram=numpy.zeros(bins * (width + rule.counts_draws), numpy.int64),
             marks=numpy.zeros(bins, numpy.uint8),
             coarse_marks=numpy.zeros(max(64, bins // 64), numpy.uint8),
-            filled=numpy.empty(bins, numpy.int64),
+            filled=numpy.empty(bins + 1, numpy.int64),
             sums=numpy.empty(rule.channels, numpy.int64),
             whole=numpy.empty(width + 1, numpy.int64),
             channel_of_class=numpy.empty(width, numpy.uint32),
@@ -131,6 +133,9 @@ class Table:
             order=numpy.arange(len(table.entries)),
             tried=numpy.empty(table.tries, numpy.int64),
             last_tried_by=numpy.full(len(table.gaps), -1),
+            pairs=numpy.empty(GAP + 2, numpy.int64),
+            merits=(merits := numpy.empty(GAP + 2)),
+            merit_bits=merits.view(numpy.int64),
         )
 
 

@@ -8,7 +8,7 @@ from functools import cache
 import numpy
 
 from .binning import Binning
-from .edges import Edges
+from .edges import MOST_BINS, Edges
 from .recipe import Recipe
 from .rows import Lots, Rows
 from .staff import USUAL_MEMORY
@@ -39,7 +39,8 @@ def start_loading_survey_loops() -> None:
 
 @cache
 def _load_survey_loops() -> None:
-    Edges.of(Survey.of(_ROWS, Lots.hashes_of(_ROWS), Summary.of(_ROWS)), 2, 2)
+    rows = Rows(numpy.arange(2 * MOST_BINS, dtype=numpy.float32)[:, None], numpy.arange(2 * MOST_BINS) % 2, None)
+    Edges.of(Survey.of(rows, Lots.hashes_of(rows), Summary.of(rows)), 2, MOST_BINS)
 
 
 def _binning() -> Binning:

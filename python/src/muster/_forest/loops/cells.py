@@ -8,7 +8,7 @@ from typing import Any
 from numba import int64, uint64
 from numba.cpython.unsafe.numbers import trailing_zeros
 
-from .compiling import compiled, inlined
+from .compiling import compiled, inlined, transpose_square
 from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array
 
 _TILE = 64
@@ -45,8 +45,13 @@ def find_bins(values: Array, columns: Array, edges: Array, out: Array) -> None:
 
 @compiled
 def transpose(by_row: Array, first: int, end: int, by_column: Array) -> None:
+    rows, width = by_row.shape
     for start in range(first, end, _TILE):
-        for column in range(by_row.shape[1]):
+        squared = width - width % 8 if start + _TILE <= end else 0
+        for column in range(0, squared, 8):
+            for row in range(start, start + _TILE, 8):
+                transpose_square(by_row, row * width + column, width, by_column, column * rows + row, rows)
+        for column in range(squared, width):
             for row in range(start, min(start + _TILE, end)):
                 by_column[uint64(column), uint64(row)] = by_row[uint64(row), uint64(column)]
 

@@ -1,4 +1,4 @@
-"""How the loops are compiled and cached, and two instructions that Numba has no name for."""
+"""How the loops are compiled and cached, and a few instructions that Numba has no name for."""
 
 from __future__ import annotations
 
@@ -103,3 +103,28 @@ def take_marks(_: Any, array: Any, index: Any) -> Any:
         return builder.bitcast(are_marked, ir.IntType(64))
 
     return numba.uint64(array, index), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def transpose_square(_: Any, source: Any, start: Any, step: Any, out: Any, out_start: Any, out_step: Any) -> Any:
+    """Of 8 by 8 bytes, whose lines begin a step apart."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        word, words, square = ir.IntType(64), ir.VectorType(ir.IntType(64), 8), ir.VectorType(ir.IntType(8), 64)
+
+        def line(first: int, number: int) -> Any:
+            array, start, step = arguments[first : first + 3]
+            data = context.make_array(signature.args[first])(context, builder, array).data
+            index = builder.add(start, builder.mul(step, word(number)))
+            return builder.bitcast(builder.gep(data, [index]), word.as_pointer())
+
+        lines = ir.Constant(words, None)
+        for number in range(8):
+            lines = builder.insert_element(lines, builder.load(line(0, number), align=1), word(number))
+        order = ir.Constant(ir.VectorType(ir.IntType(32), 64), [place % 8 * 8 + place // 8 for place in range(64)])
+        lines = builder.bitcast(lines, square)
+        lines = builder.bitcast(builder.shuffle_vector(lines, lines, order), words)
+        for number in range(8):
+            builder.store(builder.extract_element(lines, word(number)), line(3, number), align=1)
+
+    return numba.void(source, numba.int64, numba.int64, out, numba.int64, numba.int64), emit

@@ -9,7 +9,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 
 from .compiling import compiled, inlined, prefetch, take_marks
 from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array, Rule
-from .nodes import NO_MERIT, best_cut, child_key, may_split, shuffle, unshuffle
+from .nodes import NO_MERIT, best_cut, best_cut_of_pairs, child_key, may_split, shuffle, unshuffle
 
 _LINE_BYTES = 64
 #: More than these are cleared by a call of `memset` for each bin.
@@ -18,6 +18,8 @@ _FEW_CHANNELS = 8
 _DENSE_SHARE = 1 / 32
 #: A node whose rows take more is taken to be outside the cache, and fetches a tile of rows ahead.
 _CACHED_BYTES, _TILE_ROWS = 256 << 10, 16
+#: More fill most bins, so looking at all is quicker.
+_MOST_ROWS_THAT_MARK = 200
 
 
 class Cells(NamedTuple):
@@ -65,6 +67,52 @@ class Room(NamedTuple):
     #: The columns that the node tries next, and by column the last node that has tried it.
     tried: Array
     last_tried_by: Array
+    #: What `best_cut_of_pairs` needs.
+    pairs: Array
+    merits: Array
+    merit_bits: Array
+
+
+@inlined
+def _has_pairs(cells: Cells, rule: Rule) -> bool:
+    """Whether a bin's sums fit one number, as those of two classes do whose rows have no weights."""
+    return rule.classes == 2 and cells.amounts.shape[1] == 0
+
+
+@inlined
+def _add_up_pairs(room: Room, items: Array) -> None:
+    total, pairs = 0, room.addends[0]
+    for index in range(uint64(len(items))):
+        draws = items[index] & 255
+        pairs[index] = pair = draws | (draws & -(items[index] >> 8 & 1)) << 32
+        total += pair
+    room.sums[0], room.sums[1] = (total & 0xFFFFFFFF) - (total >> 32), total >> 32
+
+
+@inlined
+def _count_pairs(room: Room, bins: Array) -> int:
+    """Lists the filled bins and their running sums, and says how many there are."""
+    histogram, addends, count, total = room.histogram, room.addends[0], 0, 0
+    if len(bins) > _MOST_ROWS_THAT_MARK:
+        for index in range(uint64(len(bins))):
+            histogram[bins[index]] += addends[index]
+        for own in range(uint64(GAP + 1)):
+            pair, histogram[own] = histogram[own], 0
+            total += pair
+            room.filled[uint64(count)], room.pairs[uint64(count)] = own, total
+            count += pair != 0
+        return count
+    for index in range(uint64(len(bins))):
+        histogram[bins[index]] += addends[index]
+        room.marks[bins[index]] = 1
+    for first in range(0, GAP, 64):
+        bits = take_marks(room.marks, first)
+        while bits:
+            own = uint64(first) + trailing_zeros(bits)
+            total, histogram[own] = total + histogram[own], 0
+            room.filled[uint64(count)], room.pairs[uint64(count)] = own, total
+            bits, count = bits & (bits - uint64(1)), count + 1
+    return count
 
 
 @inlined
@@ -73,7 +121,9 @@ def _add_up(cells: Cells, room: Room, items: Array, rule: Rule) -> None:
     sums, addends, amounts = room.sums, room.addends, cells.amounts
     for channel in range(len(sums)):
         sums[uint64(channel)] = 0
-    if rule.classes:
+    if _has_pairs(cells, rule):
+        _add_up_pairs(room, items)
+    elif rule.classes:
         for index in range(len(items)):
             item = items[uint64(index)]
             weight = item & 255
@@ -212,8 +262,8 @@ def _part(room: Room, items: Array, bins: Array, last_left: int, gap_on_left: in
 @inlined
 def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Rule, split: Array) -> int:
     """Finds the best split, if there is one, and parts the items by it. Says how many go left."""
-    size, width = len(items), _choose_channels(room, items, rule)
-    stride, at_once = width + rule.counts_draws, min(len(room.bins) // size, cells.tries)
+    size, width = len(items), 0
+    at_once = cells.tries if size * cells.tries <= len(room.bins) else len(room.bins) // size
     best, done, kept_at = NO_MERIT, 0, -1
     # As in scikit-learn, a node whose columns were all constant tries further ones.
     while done < len(room.order) and (best == NO_MERIT or (done % cells.tries and size > 2)):
@@ -228,11 +278,19 @@ def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Ru
         _gather(cells, items, room.tried[:count], room.bins)
         for rank in range(count):
             bins, gap = room.bins[rank * size : rank * size + size], cells.gaps[room.tried[rank]]
-            _count(room, bins, stride, cells.amounts.shape[1] == 0, rule)
-            filled = room.filled[: _list_filled(room, bins, gap)]
-            histogram = room.histogram, stride, gap
-            merit, last_left, gaps_left = best_cut(histogram, filled, room.whole, room.left[:width], rule, best)
-            _clear(room.histogram, filled, stride)
+            if gap == GAP and _has_pairs(cells, rule):
+                filled = room.filled[: _count_pairs(room, bins)]
+                merit, last_left, gaps_left = best_cut_of_pairs(
+                    room.pairs, filled, room.merits, room.merit_bits, rule, best
+                )
+            else:
+                width = width or _choose_channels(room, items, rule)
+                stride = width + rule.counts_draws
+                _count(room, bins, stride, cells.amounts.shape[1] == 0, rule)
+                filled = room.filled[: _list_filled(room, bins, gap)]
+                histogram = room.histogram, stride, gap
+                merit, last_left, gaps_left = best_cut(histogram, filled, room.whole, room.left[:width], rule, best)
+                _clear(room.histogram, filled, stride)
             if merit > best:
                 best, kept_at = merit, rank * size
                 split[FEATURE], split[LAST_LEFT_BIN], split[GAPS_GO_LEFT] = room.tried[rank], last_left, gaps_left

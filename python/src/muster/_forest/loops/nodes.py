@@ -7,10 +7,10 @@ from __future__ import annotations
 
 from typing import Any
 
-from numba import int64, uint64
+from numba import int32, int64, uint64
 
 from .compiling import compiled, inlined
-from .layout import Array, Rule
+from .layout import GAP, Array, Rule
 
 #: The share of a mean square that the floats' own rounding can leave in a variance.
 _FLOAT_NOISE = 2e-15
@@ -80,6 +80,22 @@ def may_split(sums: Array, depth: int, rule: Rule) -> bool:
 
 
 @inlined
+def _merit(left_sum: float, right_sum: float, left_weight: float, right_weight: float) -> float:
+    contrast = left_sum * right_weight - right_sum * left_weight
+    return contrast * contrast / (left_weight * right_weight)
+
+
+@inlined
+def _placed(filled: Array, found: int, gap: int, gaps_go_left: int, is_left_heavier: bool) -> tuple[int, bool]:
+    """The last left bin and the side for gaps, of the cut that follows the filled bin in that place."""
+    has_gaps = filled[-1] == gap
+    # Midway across the empty bins, as an exact tree cuts midway between values. Or else only gaps go right.
+    last_left = (filled[found] + filled[found + 1] - 1) // 2 if found + 1 < len(filled) - has_gaps else gap - 1
+    # Where training saw no gap, one goes with most of the weight.
+    return last_left, gaps_go_left == 1 if has_gaps else is_left_heavier
+
+
+@inlined
 def _scan(
     sums: Array,
     filled: Array,
@@ -120,8 +136,7 @@ def _scan(
                     left_rest = (left_rest + left[uint64(channel)]) * digit
                     right_rest = (right_rest + (whole[uint64(channel)] - left[uint64(channel)])) * digit
                 left_sum, right_sum = left_sum + left_rest, right_sum + right_rest
-            contrast = left_sum * right_weight - right_sum * left_weight
-            merit = contrast * contrast / (float(left_weight) * float(right_weight))
+            merit = _merit(left_sum, right_sum, float(left_weight), float(right_weight))
         if fewest_draws > 1:
             draws += sums[uint64(at + stride - 1)]
             if min(draws, whole[-1] - draws) < fewest_draws:
@@ -157,10 +172,38 @@ def best_cut(
             form = stride, len(left), rule.draws_in_leaf
             best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, form, rule, best)
         if found >= 0:
-            # Midway across the empty bins, as an exact tree cuts midway between values. Or else only gaps go right.
-            last_left = (filled[found] + filled[found + 1] - 1) // 2 if found + 1 < count else gap - 1
-            # Where training saw no gap, one goes with most of the weight.
-            gaps_left = gaps_go_left == 1 if has_gaps else is_left_heavier
+            last_left, gaps_left = _placed(filled, found, gap, gaps_go_left, is_left_heavier)
+    return best, last_left, gaps_left
+
+
+@inlined
+def best_cut_of_pairs(
+    pairs: Array, filled: Array, merits: Array, merit_bits: Array, rule: Rule, best: float
+) -> tuple[float, int, bool]:
+    """As `best_cut` on a narrow column, for two classes whose rows have no weights. It judges several cuts at once.
+
+    A pair counts all draws in its low 32 bits, and the second class's above. There is one for the bins up to each
+    filled one. `merits` is room, and `merit_bits` is the same room as integers.
+    """
+    last_left, gaps_left, has_gaps, whole = 0, False, filled[-1] == GAP, pairs[len(filled) - 1]
+    weight, total, fewest = float(int32(whole)), float(whole >> 32), float(rule.draws_in_leaf)
+    for gaps_go_left in range(1 + (has_gaps and len(filled) > 1)):
+        gaps = whole - pairs[len(filled) - 2] if gaps_go_left else 0
+        count = uint64(len(filled) - 1 - gaps_go_left)
+        for place in range(count):
+            left_weight, left_sum = float(int32(pairs[place] + gaps)), float(int32(pairs[place] + gaps >> 32))
+            merit = _merit(left_sum, total - left_sum, left_weight, weight - left_weight)
+            merits[place] = merit if (left_weight >= fewest) & (weight - left_weight >= fewest) else NO_MERIT
+        highest = -1
+        for place in range(count):  # Floats that are not negative sort as their bits do.
+            highest = max(highest, merit_bits[place])
+        merit_bits[-1] = highest
+        if highest >= 0 and merits[-1] > best:
+            found = 0
+            while merit_bits[uint64(found)] != highest:
+                found += 1
+            is_left_heavier = 2 * int32(pairs[found] + gaps) > weight
+            best, (last_left, gaps_left) = merits[-1], _placed(filled, found, GAP, gaps_go_left, is_left_heavier)
     return best, last_left, gaps_left
 
 
