@@ -14,7 +14,7 @@ from .texts import Texts
 
 FOLDS = 5
 #: Of all columns together. A value has one for each fold and class that it occurs with.
-MOST_SUMS = 1 << 24
+MOST_SUMS = 10_000_000
 #: With more possible keys to each that is present, sorting is quicker than an array of them all.
 _MOST_ROOM_FOR_A_KEY = 8
 

@@ -8,10 +8,11 @@ import os
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-import numpy
-
+from .._categories.order import Order
+from .._categories.texts import Texts
 from .._lake import Piece, Table
 from .._lake.labels import Labels, classes_of
+from .categories import Unranked
 from .retries import despite_failures
 from .rows import Array, Rows, joined
 from .staff import Desk, Staff, Stage
@@ -22,18 +23,29 @@ _PIECES_TO_MEMORY, _BUNDLES_TO_MEMORY = 128, 32
 _FEWEST_BUNDLE_BYTES = 2 << 20
 
 
-class Reader(NamedTuple):
-    """Every reading of a piece goes through it."""
+class Reading(NamedTuple):
+    """Of a piece that has rows."""
 
-    table: Table
+    #: A classifier's targets are places among the piece's own labels.
+    rows: Rows
+    labels: Labels | None
+    texts: list[Texts]
 
-    def read(self, piece: Piece) -> tuple[Rows, Labels | None] | None:
-        """None if it has no rows. A classifier's targets are places among the piece's own labels."""
-        cells = despite_failures(f"reading {piece}", self.table.read, piece)
+    @staticmethod
+    def of(table: Table, piece: Piece) -> Reading | None:
+        cells = despite_failures(f"reading {piece}", table.read, piece)
         if not cells.row_count:
             return None
-        labels, targets = cells.labels() if self.table.has_classes else (None, cells.targets())
-        return Rows(cells.numbers(self.table.features), targets, cells.weights()), labels
+        labels, targets = cells.labels() if table.has_classes else (None, cells.targets())
+        rows = Rows(cells.numbers(table.features, set(table.categories)), targets, cells.weights())
+        return Reading(rows, labels, [Texts.of(*cells.texts(name)) for name in table.categories])
+
+    def held_at(self, desk: Desk) -> bytes:
+        """Gives its digest, by which the desk holds it if there is room."""
+        contents = self.rows.digest(), repr(self.labels).encode(), *(own.digest() for own in self.texts)
+        digest = hashlib.sha256(b"".join(contents)).digest()[:16]
+        desk.hold(digest, self, sum(own.nbytes for own in (*self.rows, *self.texts) if own is not None))
+        return digest
 
 
 class Found(NamedTuple):
@@ -49,19 +61,30 @@ class FileBundle(NamedTuple):
     """Neighbouring pieces, which are one task in each stage."""
 
     first_row: int
-    reader: Reader
+    table: Table
     #: Each with its digest, and the class of each of its own labels.
     pieces: Sequence[tuple[Piece, bytes, Array | None]]
+    #: Of the categories, once they are known.
+    orders: dict[int, Order]
+
+    def unranked(self, desk: Desk) -> Unranked | None:
+        """Reads only the pieces that this worker does not hold."""
+        found, texts = [], []
+        for piece, digest, classes in self.pieces:
+            rows, _, own = desk.held(digest) or _read_again(desk, self.table, piece, digest)
+            found.append(rows if classes is None else rows._replace(targets=classes[rows.targets]))
+            texts.append(own)
+        return Unranked(self.first_row, joined(found), list(map(Texts.joined, zip(*texts)))) if found else None
 
     def rows(self, desk: Desk, is_last_use: bool = False) -> Rows | None:
-        """Reads only the pieces that this worker does not hold."""
-        found = []
-        for piece, digest, classes in self.pieces:
-            rows = desk.held(digest) or _read_again(desk, self.reader, piece, digest)
-            found.append(rows if classes is None else rows._replace(targets=classes[rows.targets]))
+        own = self.unranked(desk)
         for _, digest, _ in self.pieces if is_last_use else ():
             desk.drop(digest)
-        return joined(found) if found else None
+        if own is None or not self.orders:
+            return own and own.rows
+        if len(self.pieces) == 1:  # An equal piece elsewhere in the table shares the held rows, but not their folds.
+            own = own._replace(rows=own.rows._replace(features=own.rows.features.copy("K")))
+        return own.ranked(self.orders)
 
 
 def piece_bytes_for(memory: int) -> int:
@@ -72,8 +95,8 @@ class Census:
     """Has the workers read and check every piece. Each driver does, since only that shows what the files hold now."""
 
     def __init__(self, staff: Staff, table: Table, pieces: Sequence[Piece], seats: int) -> None:
-        reader, groups = Reader(table), _bundled(pieces, staff.size, staff.memory)
-        stage = Stage(f"census-{os.urandom(6).hex()}", _count, reader, groups, seats)
+        groups = _bundled(pieces, staff.size, staff.memory)
+        stage = Stage(f"census-{os.urandom(6).hex()}", _count, table, groups, seats)
         by_group: list[list[Found]] = list(staff.results(stage))
         found = [each for group in by_group for each in group]
         if not found:
@@ -92,7 +115,7 @@ class Census:
         first_row, numbering = 0, iter(numbers)
         for group in [found] if self.summary.is_tiny else by_group:
             own = [(each.piece, each.digest, next(numbering)) for each in group]
-            self.bundles.append(FileBundle(first_row, reader, own))
+            self.bundles.append(FileBundle(first_row, table, own, {}))
             first_row += sum(each.summary.row_count for each in group)
 
 
@@ -108,26 +131,16 @@ def _bundled(pieces: Sequence[Piece], workers: int, memory: int) -> list[list[Pi
     return list(bundles.values())
 
 
-def _count(desk: Desk, reader: Reader, pieces: Sequence[Piece]) -> list[Found]:
+def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> list[Found]:
     found = []
     for piece in pieces:
-        if reading := _read_and_hold(desk, reader, piece):
-            rows, labels, digest = reading
-            found.append(Found(piece, digest, labels, Summary.of(rows)))
+        if reading := Reading.of(table, piece):
+            found.append(Found(piece, reading.held_at(desk), reading.labels, Summary.of(reading.rows)))
     return found
 
 
-def _read_again(desk: Desk, reader: Reader, piece: Piece, digest: bytes) -> Rows:
-    reading = _read_and_hold(desk, reader, piece)
-    if reading is None or reading[2] != digest:
+def _read_again(desk: Desk, table: Table, piece: Piece, digest: bytes) -> Reading:
+    reading = Reading.of(table, piece)
+    if reading is None or reading.held_at(desk) != digest:
         raise ValueError(f"{piece} has changed during the training")
-    return reading[0]
-
-
-def _read_and_hold(desk: Desk, reader: Reader, piece: Piece) -> tuple[Rows, Labels | None, bytes] | None:
-    if (reading := reader.read(piece)) is None:
-        return None
-    rows, labels = reading
-    digest = hashlib.sha256(rows.digest() + repr(labels).encode()).digest()[:16]
-    desk.hold(digest, rows, sum(array.nbytes for array in rows if isinstance(array, numpy.ndarray)))
-    return rows, labels, digest
+    return reading

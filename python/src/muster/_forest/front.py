@@ -86,8 +86,13 @@ class Front(NamedTuple):
         ]
 
     def _name(self, stage: str) -> str:
-        cuts = numpy.array([bundle.first_row for bundle in self.bundles])
-        return f"{stage}-{self.digest}-{hashlib.sha256(cuts.data).hexdigest()[:8]}"
+        return f"{stage}-{key_of(self.digest, self.bundles)}"
+
+
+def key_of(digest: str, bundles: Sequence[Bundle]) -> str:
+    """It pins what each of a table's bundles holds."""
+    cuts = numpy.array([bundle.first_row for bundle in bundles])
+    return f"{digest}-{hashlib.sha256(cuts.data).hexdigest()[:8]}"
 
 
 def rows_between(shelf: Shelf, parts: Sequence[Part], rows: slice) -> Iterator[Binned]:

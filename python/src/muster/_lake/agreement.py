@@ -9,11 +9,10 @@ from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy
-import pyarrow
 
 from . import written
 from .arrays import Array
-from .cells import Cells, is_extension, is_number, is_text
+from .cells import Cells, kind_of
 from .choice import Choice, log_features
 from .errors import naming
 from .indexes import are_row_numbers, could_number_rows, may_be_index, warn_of_row_numbers
@@ -135,7 +134,7 @@ def _kinds_of(table: Table, looks: list[_Look], folders: Sequence[dict[str, str]
     for file, contents in looks:
         if isinstance(contents, ParquetFile):
             for name in declared.keys() & contents.names:
-                declared[name].add(_kind_of(contents.schema.field(name)))
+                declared[name].add(kind_of(contents.schema.field(name)))
         else:
             with naming(file.url):
                 own = table.spellings_in(contents, file)
@@ -150,14 +149,6 @@ def _kinds_of(table: Table, looks: list[_Look], folders: Sequence[dict[str, str]
             kind = written.kind_of(cells)
             declared[name].add("text" if kind == "time" and name not in held else kind)
     return {name: _prevailing(kinds) for name, kinds in declared.items()}
-
-
-def _kind_of(field: Any) -> str:
-    if is_extension(field):
-        return "an extension's type"
-    if pyarrow.types.is_dictionary(field.type) or is_text(field.type):
-        return "text"
-    return "number" if is_number(field.type) else str(field.type)
 
 
 def _prevailing(kinds: set[str]) -> str | None:

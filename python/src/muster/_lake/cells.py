@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple, NoReturn
 
@@ -21,15 +21,24 @@ def is_text(kind: Any) -> bool:
     return str(kind).removeprefix("large_").removesuffix("_view") in ("string", "binary")
 
 
-def is_number(kind: Any) -> bool:
+def _is_number(kind: Any) -> bool:
     return any(
         is_kind(kind) for is_kind in (_kinds.is_boolean, _kinds.is_integer, _kinds.is_floating, _kinds.is_decimal)
     )
 
 
-def is_extension(field: Any) -> bool:
+def _is_extension(field: Any) -> bool:
     """PyArrow reads one, such as pandas's periods, as bare numbers where nobody has registered it."""
     return isinstance(field.type, pyarrow.BaseExtensionType) or _EXTENSION in (field.metadata or {})
+
+
+def kind_of(field: Any) -> str:
+    """Is "number" or "text", or else the name of its type."""
+    if _is_extension(field):
+        return "an extension's type"
+    if _kinds.is_dictionary(field.type) or is_text(field.type):
+        return "text"
+    return "number" if _is_number(field.type) else str(field.type)
 
 
 class Cells(NamedTuple):
@@ -44,10 +53,12 @@ class Cells(NamedTuple):
     def row_count(self) -> int:
         return int(self.arrow.num_rows)
 
-    def numbers(self, names: Sequence[str]) -> Array:
-        """A row for each row, laid out by columns. A gap is NaN."""
-        columns = numpy.empty((len(names), self.row_count), numpy.float32)
+    def numbers(self, names: Sequence[str], skipped: Collection[str] = ()) -> Array:
+        """A row for each row, laid out by columns. A gap is NaN, and a skipped column has zeros."""
+        columns = numpy.zeros((len(names), self.row_count), numpy.float32)
         for name, column in zip(names, columns):
+            if name in skipped:
+                continue
             with numpy.errstate(over="ignore"):
                 column[:] = self.exact_numbers(name)
             self._refuse_any(numpy.isinf(column), name, "is infinite or too large")
@@ -64,7 +75,7 @@ class Cells(NamedTuple):
                 found = f"row {self.rows_before + row + 1} has {column[row].as_py()[:80]!r}"
                 self._refuse(name, f"must hold numbers such as -1234.5, but {found}{self._remedy(name)}")
             return numbers
-        if not is_number(column.type) and not _kinds.is_null(column.type):
+        if not _is_number(column.type) and not _kinds.is_null(column.type):
             self._refuse(name, f"must hold numbers, but holds {column.type}{self._remedy(name)}")
         return as_array(column.cast(pyarrow.float64(), safe=False), numpy.float64, numpy.nan)
 
@@ -101,9 +112,9 @@ class Cells(NamedTuple):
         name, column = self.label, self._decoded(self.label)
         kind = column.type
         self._refuse_any(as_array(column.is_null(nan_is_null=True), bool), name, "is missing")
-        if is_extension(self.arrow.field(name)) or _kinds.is_time(kind):
+        if _is_extension(self.arrow.field(name)) or _kinds.is_time(kind):
             self._refuse(name, "must hold numbers, text, dates, timestamps or durations: save it as text")
-        is_plain = _kinds.is_temporal(kind) or (is_number(kind) and not _kinds.is_decimal(kind))
+        is_plain = _kinds.is_temporal(kind) or (_is_number(kind) and not _kinds.is_decimal(kind))
         if not is_plain:
             column = self._as_text(column, name)
             column = compute.utf8_trim_whitespace(column) if self._is_undeclared(name) else column

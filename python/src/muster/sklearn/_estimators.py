@@ -5,10 +5,9 @@ from __future__ import annotations
 import copy
 import logging
 import math
-import os
 import warnings
 from numbers import Integral
-from typing import Any, ClassVar
+from typing import TYPE_CHECKING, Any, ClassVar
 
 import numpy
 from sklearn import ensemble, metrics
@@ -23,8 +22,10 @@ from .._forest.recipe import Recipe
 from .._forest.rows import Array, Rows
 from .._forest.summary import Summary
 from .._run.run import Run
-from . import _frames
 from ._training import Training, growth_for
+
+if TYPE_CHECKING:
+    from .._categories.ranks import Ranks
 
 _log = logging.getLogger("muster")
 
@@ -34,6 +35,8 @@ _OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
 
 class _Forest(BaseEstimator):  # type: ignore[misc]
     _plain: ClassVar[Any]
+    #: By the numbers of their features.
+    _categories: dict[int, Ranks]
 
     def __init__(
         self,
@@ -70,29 +73,43 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         self.max_bins = max_bins
         self.run = run
 
-    def fit(self, X: Any, y: Any, sample_weight: Any = None) -> Any:
-        """`X` may also be a list of Parquet or CSV files' fsspec URLs. `y` and `sample_weight` then name columns."""
+    def fit(self, X: Any, y: Any, sample_weight: Any = None, *, features: Any = None, exclude: Any = None) -> Any:
+        """Columns of text, and dictionaries, are categories.
+
+        Args:
+            X: An array or a frame. Or else the fsspec URL of a Parquet or CSV file, of a folder or of a glob, or a
+                list of those. `y` and `sample_weight` then name columns.
+            features: The names of the columns to train on. By default it is all the others, but for a saved index.
+            exclude: The names of columns to leave out.
+        """
         self._check_parameters()
         fitted = copy.copy(self)  # The earlier model stays whole until the new one is.
         for name in _OUT_OF_BAG:
             fitted.__dict__.pop(name, None)
-        fitted._fit(X, y, sample_weight)
+        fitted._fit(X, y, sample_weight, features, exclude)
         self.__dict__ = fitted.__dict__
         return self
 
     def predict(self, X: Any) -> Any:
-        return self.to_sklearn().predict(self._features_of(X))
+        forest, X = self._with_features_of(X)
+        return forest.predict(X)
 
     @property
     def feature_importances_(self) -> Any:
-        return self.to_sklearn().feature_importances_
+        return self._trees().feature_importances_
 
     def to_sklearn(self) -> Any:
-        """A forest of scikit-learn's own with these trees, whose pickle loads without Muster."""
-        check_is_fitted(self, "estimators_")
-        forest = self._unfitted()
-        vars(forest).update({name: value for name, value in vars(self).items() if name.endswith("_")})
-        forest.estimators_, forest.estimator_, forest.n_outputs_ = list(self.estimators_), forest.estimator, 1
+        """A forest of scikit-learn's own with these trees, whose pickle loads without Muster.
+
+        If any feature is a category, it is a pipeline that turns a frame into numbers, and ends in that forest.
+        """
+        forest = self._trees()
+        if self._categories:
+            from ._pipeline import pipeline_of
+
+            return pipeline_of(forest, self.feature_names_in_.tolist(), self._categories)
+        if hasattr(self, "feature_names_in_"):
+            forest.feature_names_in_ = self.feature_names_in_
         return forest
 
     def __sklearn_tags__(self) -> Any:
@@ -100,8 +117,25 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         tags.input_tags.allow_nan = True
         return tags
 
-    def _features_of(self, X: Any) -> Any:
-        return _frames.for_predicting(X, getattr(self, "feature_names_in_", None))
+    def _trees(self) -> Any:
+        """As a plain forest that takes an array."""
+        check_is_fitted(self, "estimators_")
+        forest = self._unfitted()
+        vars(forest).update({name: value for name, value in vars(self).items() if name.endswith("_")})
+        vars(forest).pop("feature_names_in_", None)
+        forest.estimators_, forest.estimator_, forest.n_outputs_ = list(self.estimators_), forest.estimator, 1
+        return forest
+
+    def _with_features_of(self, X: Any) -> tuple[Any, Any]:
+        """A plain forest, and what it takes for these rows."""
+        check_is_fitted(self, "estimators_")
+        if hasattr(self, "feature_names_in_") and (names := _names_of(X)):
+            from ._frames import for_predicting
+
+            return self._trees(), for_predicting(X, names, self.feature_names_in_.tolist(), self._categories)
+        if self._categories:
+            raise ValueError(f"a model with categories needs a data frame with named columns, not {type(X).__name__}")
+        return self.to_sklearn(), X
 
     def _unfitted(self) -> Any:
         given = {name: value for name, value in self.get_params(deep=False).items() if name not in _OWN_PARAMETERS}
@@ -119,7 +153,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         if self.oob_score and not self.bootstrap:
             raise ValueError("an out-of-bag score needs bootstrap=True")
 
-    def _fit(self, X: Any, y: Any, sample_weight: Any) -> None:
+    def _fit(self, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any) -> None:
         seeds = tuple(check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators).tolist())
         parameters = {
             **self.get_params(deep=False),
@@ -129,22 +163,38 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         }
         with Training(self.run, seeds, (is_classifier(self), parameters)) as training:
             if isinstance(y, str):
-                summary = self._read(training, X, y, sample_weight)
+                summary, categories = self._read(training, X, y, sample_weight, features, exclude)
             else:
-                summary = training.hold(self._validate(X, y, sample_weight))
+                held, categories = self._validate(X, y, sample_weight, features, exclude)
+                summary = training.hold(held)
             _check_sizes(summary)
+            self._categories = {}
+            if categories:
+                named = {feature: self.feature_names_in_[feature] for feature in categories}
+                self._categories = training.rank(named, getattr(self, "n_classes_", 0), list(categories.values()))
             self.growth_ = growth = growth_for(summary) if self.growth == "auto" else self.growth
-            rows, features = summary.row_count, summary.feature_count
-            _log.info("growing a forest by %s, on %d rows of %d features", growth, rows, features)
-            recipe, names = self._recipe(seeds, summary, growth), getattr(self, "feature_names_in_", range(features))
+            rows, width = summary.row_count, summary.feature_count
+            _log.info("growing a forest by %s, on %d rows of %d features", growth, rows, width)
+            recipe, names = self._recipe(seeds, summary, growth), getattr(self, "feature_names_in_", range(width))
             self.estimators_ = training.grow(recipe, growth, names, bool(self.oob_score))
             if self.oob_score:
                 self._score_out_of_bag(*training.out_of_bag(self.estimators_))
 
-    def _validate(self, X: Any, y: Any, sample_weight: Any) -> Rows:
+    def _validate(self, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any) -> tuple[Rows, dict[int, Any]]:
+        """Also gives the categories' texts, by the numbers of their features."""
+        texts: dict[int, Any] = {}
+        if names := _names_of(X):
+            from .._lake.choice import Choice
+            from ._frames import for_training
+
+            names, X, texts = for_training(X, names, Choice.of(features, exclude))
+        elif features is not None or exclude is not None:
+            raise ValueError("features= and exclude= need files, or a data frame with named columns")
         X, y = validate_data(
-            self, _frames.for_training(X), y, dtype=numpy.float32, order="C", ensure_all_finite="allow-nan"
+            self, X, y, dtype=numpy.float32, order=None if texts else "C", ensure_all_finite="allow-nan"
         )
+        if names:
+            self.feature_names_in_ = numpy.array(names, object)
         if is_classifier(self):
             check_classification_targets(y)
             self.classes_, y = numpy.unique(y, return_inverse=True)
@@ -153,23 +203,29 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             y = numpy.asarray_chkfinite(y, numpy.float64)
         if sample_weight is not None:
             sample_weight = _check_sample_weight(sample_weight, X, dtype=numpy.float64, ensure_non_negative=True)
-        return Rows(X, y, sample_weight)
+        return Rows(X, y, sample_weight), texts
 
-    def _read(self, training: Training, source: Any, label: str, weight: Any) -> Summary:
+    def _read(
+        self, training: Training, source: Any, label: str, weight: Any, features: Any, exclude: Any
+    ) -> tuple[Summary, dict[int, Any]]:
+        """Also gives the numbers of the features that are categories."""
         from .._forest.files import piece_bytes_for
         from .._lake import open_table
 
-        if not isinstance(source, (str, os.PathLike, list, tuple)) or not isinstance(weight, (str, type(None))):
-            raise ValueError("if y names a column, X must name one or more files, and sample_weight may name a column")
-        piece_bytes = piece_bytes_for(training.memory)
-        table, pieces = open_table(source, label, weight, has_classes=is_classifier(self), piece_bytes=piece_bytes)
-        if table.categories:
-            raise ValueError(f"the columns {list(table.categories)} must hold numbers")
+        table, pieces = open_table(
+            source,
+            label,
+            weight,
+            has_classes=is_classifier(self),
+            features=features,
+            exclude=exclude,
+            piece_bytes=piece_bytes_for(training.memory),
+        )
         census = training.read(table, pieces, may_be_levels=self.growth != "trees")
         self.feature_names_in_, self.n_features_in_ = numpy.array(table.features, object), len(table.features)
         if census.classes is not None:
             self.classes_, self.n_classes_ = census.classes, len(census.classes)
-        return census.summary
+        return census.summary, dict.fromkeys(map(table.features.index, table.categories))
 
     def _recipe(self, seeds: tuple[int, ...], summary: Summary, growth: str) -> Recipe:
         # Levels count each copy of a row against the limits on samples.
@@ -209,6 +265,12 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         self.oob_score_ = score(targets[known], guesses[known]) if known.any() else math.nan
 
 
+def _names_of(X: Any) -> list[str]:
+    """Of a frame's columns, if they all have one. Arrow's tables have `column_names`, and others `columns`."""
+    names = list(getattr(X, "column_names" if hasattr(type(X), "column_names") else "columns", ()))
+    return names if all(isinstance(name, str) for name in names) else []
+
+
 def _check_sizes(summary: Summary) -> None:
     if not summary.total_weight:
         raise ValueError("all sample weights are zero")
@@ -224,7 +286,8 @@ class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
     _plain = ensemble.RandomForestClassifier
 
     def predict_proba(self, X: Any) -> Any:
-        return self.to_sklearn().predict_proba(self._features_of(X))
+        forest, X = self._with_features_of(X)
+        return forest.predict_proba(X)
 
 
 class RandomForestRegressor(RegressorMixin, _Forest):  # type: ignore[misc]

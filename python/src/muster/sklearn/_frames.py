@@ -1,36 +1,108 @@
-"""Data frames without their saved indexes. Other tables have no names, and stay as they are."""
+"""The frames of pandas, polars and Arrow, whose columns are chosen by name and may hold text."""
 
 from __future__ import annotations
 
-from collections.abc import Collection
-from typing import Any
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy
-from sklearn.utils import _safe_indexing
+import pyarrow
+from sklearn.utils import check_array
 
+from .._categories.ranks import Ranks
+from .._categories.texts import Texts
+from .._forest.rows import Array
+from .._lake.cells import Cells, is_text, kind_of
+from .._lake.choice import Choice, log_features
 from .._lake.indexes import are_row_numbers, is_index, may_be_index, warn_of_row_numbers
+from .._lake.table import listed
 
 
-def for_training(X: Any) -> Any:
-    names = _names(X)
-    doubtful = [k for k, name in enumerate(names) if may_be_index(name) and not is_index(name)]
-    numbering = [names[k] for k in doubtful if are_row_numbers(names[k], numpy.asarray(_safe_indexing(X, k, axis=1)))]
-    if numbering:
-        warn_of_row_numbers(numbering)
-    return _without(X, [*numbering, *filter(is_index, names)])
+class Features(NamedTuple):
+    names: list[str]
+    #: With zeros for the categories.
+    matrix: Array
+    #: By the numbers of their features.
+    texts: dict[int, Texts]
 
 
-def for_predicting(X: Any, features: Collection[str] | None) -> Any:
-    """A model that was trained without names knows its features only by their places."""
-    if features is None:
-        return X
-    return _without(X, [name for name in _names(X) if may_be_index(name) and name not in features])
+def for_training(X: Any, names: Sequence[str], choice: Choice) -> Features:
+    if unknown := sorted(set(choice.exclude).difference(names)):
+        raise ValueError(f"there are no columns {unknown} to exclude among {listed(names)}")
+    chosen = list(choice.features or (name for name in names if name not in choice.exclude and not is_index(name)))
+    _require(names, chosen)
+    if choice.features is None:
+        numbering = [name for name in filter(may_be_index, chosen) if are_row_numbers(name, numpy.asarray(X[name]))]
+        if numbering:
+            warn_of_row_numbers(numbering)
+        chosen = [name for name in chosen if name not in numbering]
+    if not chosen:
+        raise ValueError("the table has no features")
+    kinds = {name: _kind_of(X[name]) for name in chosen}
+    choice.refuse({name: kind for name, kind in kinds.items() if kind not in ("number", "text", "null")})
+    texts = {feature: _texts_of(X[name], name) for feature, name in enumerate(chosen) if kinds[name] == "text"}
+    log_features(chosen, [chosen[feature] for feature in texts])
+    return Features(chosen, _matrix_of(X, chosen, set(texts)), texts)
 
 
-def _names(X: Any) -> list[Any]:
-    """Arrow's tables have `column_names`, and the frames of pandas and polars `columns`."""
-    return list(getattr(X, "column_names" if hasattr(type(X), "column_names") else "columns", ()))
+def for_predicting(X: Any, names: Sequence[str], features: Sequence[str], categories: dict[int, Ranks]) -> Array:
+    """The frame may have its columns in any order, and others beside them."""
+    _require(names, features)
+    matrix = _matrix_of(X, features, set(categories))
+    for feature, ranks in categories.items():
+        matrix[:, feature] = ranks.of_rows(_texts_of(X[features[feature]], features[feature]))
+    return matrix
 
 
-def _without(X: Any, names: list[str]) -> Any:
-    return _safe_indexing(X, [k for k, name in enumerate(_names(X)) if name not in names], axis=1) if names else X
+def _require(names: Sequence[str], features: Sequence[str]) -> None:
+    counts = Counter(names)
+    if bad := [name for name in features if counts[name] != 1]:
+        raise ValueError(
+            f"the table must have one column for each of {listed(bad)}, but its columns are {listed(names)}"
+        )
+
+
+def _matrix_of(X: Any, features: Sequence[str], categories: set[int]) -> Array:
+    numeric = [feature for feature in range(len(features)) if feature not in categories]
+    if not numeric:
+        return numpy.zeros((len(X), len(features)), numpy.float32)
+    names = [features[feature] for feature in numeric]
+    numbers: Array = check_array(
+        X.select(names) if isinstance(X, pyarrow.Table) else X[names],
+        dtype=numpy.float32,
+        ensure_all_finite="allow-nan",
+        input_name="X",
+    )
+    if not categories:
+        return numbers
+    matrix = numpy.zeros((len(numbers), len(features)), numpy.float32, order="F")
+    matrix[:, numeric] = numbers
+    return matrix
+
+
+def _as_arrow(column: Any) -> Any:
+    """None if it holds Python's objects of several kinds."""
+    try:
+        if isinstance(column, pyarrow.ChunkedArray):
+            return column
+        return column.to_arrow() if hasattr(type(column), "to_arrow") else pyarrow.array(column)
+    except (pyarrow.ArrowException, OverflowError):
+        return None
+
+
+def _kind_of(column: Any) -> str:
+    if getattr(getattr(column, "dtype", None), "kind", "O") in "biufc":  # scikit-learn refuses the last.
+        return "number"
+    if (arrow := _as_arrow(column)) is None:
+        return "text" if any(isinstance(cell, str) for cell in column) else "number"
+    return kind_of(pyarrow.field("", arrow.type))
+
+
+def _texts_of(column: Any, name: str) -> Texts:
+    """Any value but a text or a whole number is spelt as a plain pipeline would spell it."""
+    arrow = _as_arrow(column)
+    kind = None if arrow is None else getattr(arrow.type, "value_type", arrow.type)
+    if kind is None or not (is_text(kind) or pyarrow.types.is_integer(kind)):
+        arrow = pyarrow.array(numpy.asarray(column, object).astype(str))
+    return Texts.of(*Cells(pyarrow.table({name: arrow}), "", None, "X").texts(name))

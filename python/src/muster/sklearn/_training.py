@@ -17,7 +17,7 @@ import numpy
 from .._forest.binning import Binning
 from .._forest.crew import Crew, import_module
 from .._forest.edges import Edges
-from .._forest.front import Front, Part
+from .._forest.front import Front, Part, key_of
 from .._forest.job import Job
 from .._forest.out_of_bag import Forest, out_of_bag, out_of_bag_in_parts
 from .._forest.recipe import Recipe
@@ -31,6 +31,8 @@ from .._run.run import Run
 from . import _trees
 
 if TYPE_CHECKING:
+    from .._categories.ranks import Ranks
+    from .._categories.texts import Texts
     from .._forest.files import Census
     from .._lake import Piece, Table
 
@@ -72,9 +74,27 @@ class Training(ExitStack):
         if may_be_levels:
             start_loading_survey_loops()
         self._staff = self._staff_for((table, list(map(str, pieces))))
-        self._census = Census(self._staff, table, pieces, self._trees * may_be_levels)
+        self._seats = self._trees * may_be_levels
+        self._census = Census(self._staff, table, pieces, self._seats)
         self._summary = self._census.summary
         return self._census
+
+    def rank(self, categories: dict[int, str], classes: int, texts: Sequence[Texts]) -> dict[int, Ranks]:
+        """The categories' names are by the numbers of their features. `texts` are theirs if the rows are held."""
+        from .._categories.ranks import Ranks
+        from .._forest.categories import Unranked, orders_of
+
+        if self._held is None:
+            census = self._census
+            key = key_of(census.digest, census.bundles)
+            orders = orders_of(self._staff, key, census.bundles, self._seats, self._summary, classes, categories)
+            census.bundles = [bundle._replace(orders=orders) for bundle in census.bundles]
+        else:
+            whole = Unranked(0, self._held, texts)
+            orders = orders_of(Here(1), "", [whole], 0, self._summary, classes, categories)
+            rows = whole.ranked(orders)
+            self._held = rows._replace(features=numpy.ascontiguousarray(rows.features))
+        return {feature: Ranks.of(order) for feature, order in orders.items()}
 
     def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
         """`names` are those of the features."""

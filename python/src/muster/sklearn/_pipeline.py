@@ -1,0 +1,38 @@
+"""A forest with categories as a pipeline of scikit-learn's own parts, whose pickle loads without Muster."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from itertools import groupby
+from operator import itemgetter, methodcaller
+from typing import Any
+
+import numpy
+from sklearn.pipeline import FeatureUnion, Pipeline, make_pipeline
+from sklearn.preprocessing import FunctionTransformer, TargetEncoder
+from sklearn.utils import check_array
+
+from .._categories.ranks import Ranks
+
+
+def pipeline_of(forest: Any, features: Sequence[str], categories: dict[int, Ranks]) -> Any:
+    """It takes a frame of pandas or polars. A `ColumnTransformer` could only be fitted on one."""
+    columns: list[tuple[str, Any]] = []
+    for category, numbers in groupby(range(len(features)), lambda feature: feature if feature in categories else None):
+        names = [features[feature] for feature in numbers]
+        steps = _for_numbers() if category is None else _for_texts(categories[category])
+        columns.append((f"from-{len(columns)}", make_pipeline(FunctionTransformer(itemgetter(names)), *steps)))
+    return Pipeline([("columns", FeatureUnion(columns)), ("forest", forest)])
+
+
+def _for_numbers() -> list[Any]:
+    return [FunctionTransformer(check_array, kw_args={"dtype": numpy.float32, "ensure_all_finite": "allow-nan"})]
+
+
+def _for_texts(category: Ranks) -> list[Any]:
+    """With one row for each value, the encoder's means are the ranks."""
+    values, ranks = numpy.array(category.values.to_pylist(), object), category.ranks.astype(float)
+    encoder = TargetEncoder(target_type="continuous", smooth=0.0).fit(values[:, None], ranks[1:])
+    encoder.target_mean_ = ranks[0]
+    as_objects = FunctionTransformer(numpy.asarray, kw_args={"dtype": object})
+    return [as_objects, FunctionTransformer(methodcaller("astype", str)), encoder]

@@ -1,0 +1,203 @@
+"""Columns of text as features, and the choice of columns, from `fit` to a pipeline that needs no Muster."""
+
+import logging
+import pickle
+import uuid
+
+import numpy
+import pandas
+import polars
+import pyarrow
+import pytest
+from conftest import output_of, python
+
+import muster
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor
+
+
+def sales(count, seed=0, shops=1500):
+    random, effects = numpy.random.default_rng(seed), numpy.random.default_rng(99).normal(size=shops)
+    shop, price = random.integers(shops, size=count), random.normal(size=count).astype("f4")
+    land = random.choice(["NA", "ZA", "Ø", None], count)
+    sold = effects[shop] + price + 2 * pandas.isna(land) + random.normal(0, 0.3, count)
+    return pandas.DataFrame(
+        {
+            "id": [f"{seed}-{row}" for row in range(count)],
+            "shop": pandas.Categorical([f"shop {each}" for each in shop]),
+            "price": price,
+            "at": pandas.Timestamp(0),
+            "land": land,
+            "sold": sold,
+            "grade": numpy.array(["low", "middle", "high"])[numpy.digitize(sold, [-0.3, 1.3])],
+        }
+    )
+
+
+OLD, NEW = sales(15_000), sales(3000, seed=1, shops=1530)
+KINDS = pytest.mark.parametrize(
+    ("kind", "label", "other"), [(RandomForestRegressor, "sold", "grade"), (RandomForestClassifier, "grade", "sold")]
+)
+
+
+def answers(model, frame):
+    return getattr(model, "predict_proba", model.predict)(frame).tolist()
+
+
+@KINDS
+def test_files_and_frames_give_one_model_that_learns_from_many_values(tmp_path, growth, kind, label, other):
+    model = kind(12, max_depth=9, min_samples_leaf=5, oob_score=True, growth=growth, random_state=0)
+    with pytest.warns(UserWarning, match="every tree drew"):
+        model.fit(OLD, OLD[label], exclude=["at", label, other])
+    assert model.feature_names_in_.tolist() == ["id", "shop", "price", "land"]
+    assert model.feature_importances_[0] == 0
+    assert model.score(NEW, NEW[label]) > {"sold": 0.88, "grade": 0.76}[label]
+    assert model.oob_score_ == pytest.approx(model.score(NEW, NEW[label]), abs=0.06)
+    expected = answers(model, NEW), model.oob_score_
+    OLD[:7].to_csv(tmp_path / "0.csv", float_format="%.17g")
+    OLD[7:9000].to_parquet(tmp_path / "1", row_group_size=1000)
+    OLD[9000:].astype({"shop": str, "land": "category"}).to_parquet(tmp_path / "2")
+    with pytest.warns(UserWarning, match="every tree drew"):
+        model.fit(tmp_path, label, exclude=["at", other])
+    assert (answers(model, NEW), model.oob_score_) == expected
+
+
+@KINDS
+@pytest.mark.filterwarnings("ignore:every tree drew")
+def test_workers_that_hold_little_give_the_model_of_one_process(cluster, s3, growth, kind, label, other):
+    table = sales(30_000).assign(**{f"x{k}": k for k in range(36)}, weight=lambda own: own.price.abs().round(1))
+    for day in range(20):
+        table[day * 1500 : (day + 1) * 1500].to_parquet(f"{s3}/day={day:02}/0.parquet", row_group_size=500)
+    features = ["land", "shop", "id", "price", *table.filter(like="x")]
+    model = kind(3, max_depth=6, oob_score=True, growth=growth, random_state=0)
+    expected = answers(model.fit(table, table[label], table.weight, features=features), table), model.oob_score_
+    with muster.Run(uuid.uuid4().hex, workers=2, cluster=cluster.nodes, worker_memory=16 << 20) as run:
+        model.set_params(run=run).fit(s3, label, "weight", features=features)
+    assert (answers(pickle.loads(pickle.dumps(model)), table), model.oob_score_) == expected
+
+
+@pytest.mark.parametrize("values", [30, 300, 2000, 10**9])
+@pytest.mark.parametrize("classes", [2, 4])
+def test_no_value_gives_a_label_away(values, classes):
+    random = numpy.random.default_rng(0)
+    X = pandas.DataFrame({name: random.integers(values, size=6000).astype(str) for name in "abc"})
+    model = RandomForestClassifier(40, min_samples_leaf=3, oob_score=True, growth="levels", random_state=0)
+    model.fit(X, numpy.arange(6000) * classes // 6000)
+    assert model.oob_score_ < 1 / classes + 0.025
+
+
+@pytest.mark.parametrize("period", [2, 5, 10, 200])
+def test_a_lone_category_is_learnt_however_its_values_alternate(growth, period):
+    X, y = pandas.DataFrame({"c": (numpy.arange(4000) % period).astype(str)}), numpy.arange(4000) % period % 2
+    assert RandomForestClassifier(5, growth=growth, random_state=0).fit(X, y).score(X, y) == 1
+
+
+def test_a_category_that_matters_only_beside_another_feature_is_learnt():
+    random = numpy.random.default_rng(0)
+    X = pandas.DataFrame({"c": random.choice(list("abcdef"), 8000), "x": random.normal(size=8000)})
+    y = X.c.isin(list("ade")) ^ (X.x > 0)
+    assert RandomForestClassifier(20, random_state=0).fit(X[:4000], y[:4000]).score(X[4000:], y[4000:]) > 0.99
+
+
+def test_an_outlier_does_not_drown_the_order():
+    y = OLD.sold.mask(OLD.index == 5, 1e15)
+    model = RandomForestRegressor(1, bootstrap=False, max_depth=40, min_samples_leaf=20, growth="levels")
+    errors = model.fit(OLD, y, features=["shop", "price", "land"]).predict(NEW) - NEW.sold
+    assert errors.abs().median() < 0.4
+
+
+CELLS = ["b", "a", None, "c"] * 10
+FORMS = {
+    "objects": lambda cells: pandas.DataFrame({"c": pandas.Series(cells, dtype=object)}),
+    "strings": lambda cells: pandas.DataFrame({"c": pandas.Series(cells, dtype="string")}),
+    "categories": lambda cells: pandas.DataFrame({"c": pandas.Categorical(cells)}),
+    "polars": lambda cells: polars.DataFrame({"c": cells}, {"c": polars.String}),
+    "polars' categories": lambda cells: polars.DataFrame({"c": cells}, {"c": polars.Categorical}),
+    "arrow": lambda cells: pyarrow.table({"c": pyarrow.array(cells, "string")}),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_any_kind_of_frame_predicts_as_any_other(form):
+    cells = CELLS + list(map(str, range(10)))
+    model = RandomForestRegressor(1, bootstrap=False).fit(FORMS[form](cells), [0, 1, 2, 3] * 10 + [4] * 10)
+    for name, other in FORMS.items():
+        for predicting in [model] if name == "arrow" else [model, model.to_sklearn()]:
+            assert predicting.predict(other(["a", None, "unseen", "c", "b"])).tolist() == [1, 2, 4, 3, 0]
+            assert predicting.predict(other([None])).tolist() == [2]
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        pandas.Categorical([7, 3, 1, 5] * 10),
+        pandas.Categorical([7, 3, None, 5] * 10),
+        pandas.Categorical([7.0, 0.1, None, 5] * 10),
+        pandas.Categorical([True, False] * 20),
+        pandas.cut([0, 1, 2, 3] * 10, 4),
+        pandas.Series([7, "7b", None, 0.5] * 10),
+    ],
+)
+def test_categories_need_not_be_text(column):
+    X = pandas.DataFrame({"c": column})
+    y = X.c.factorize()[0]
+    model = RandomForestClassifier(1, bootstrap=False).fit(X, y)
+    for predicting in model, model.to_sklearn():
+        assert predicting.predict(X).tolist() == y.tolist()
+        assert predicting.predict(X[:2]).tolist() == y[:2].tolist()
+        assert predicting.predict(pandas.DataFrame({"c": [column[0]]})).tolist() == [0]
+
+
+@KINDS
+def test_the_pipeline_predicts_the_same_without_muster(tmp_path, kind, label, other):
+    table = OLD.assign(visits=pandas.array([1, None, 3] * 5000))
+    model = kind(5, max_depth=8, growth="levels").fit(table, table[label], exclude=["at", label, other])
+    new = NEW.assign(visits=table.visits)[table.columns[::-1]]
+    (tmp_path / "all").write_bytes(pickle.dumps((model.to_sklearn(), new)))
+    script = f"""
+import pickle, sys
+sys.modules["muster"] = None
+model, new = pickle.load(open({str(tmp_path / "all")!r}, "rb"))
+print(getattr(model, "predict_proba", model.predict)(new).tolist())"""
+    assert output_of(python("-c", script)) == f"{answers(model, new)}\n"
+    assert answers(model.to_sklearn(), polars.from_pandas(new)) == answers(model, polars.from_pandas(new))
+
+
+@pytest.mark.parametrize("form", ["files", "pandas", "polars"])
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ({}, r"'at' \(timestamp.*exclude=\['at'\]"),
+        ({"exclude": ["at", "prize"]}, r"no columns \['prize'\] to exclude"),
+        ({"features": ["shop", "prize"]}, "must have one column .*'prize'"),
+        ({"exclude": ["id", "shop", "price", "at", "land"]}, "no features"),
+    ],
+)
+def test_a_bad_choice_of_columns_is_refused_before_a_worker_is_launched(cluster, tmp_path, form, settings, cause):
+    table, launched = OLD[:50].drop(columns="grade"), []
+    table.to_parquet(tmp_path / "0")
+    frame = table.drop(columns="sold")
+    arguments = {
+        "files": (tmp_path, "sold"),
+        "pandas": (frame, table.sold),
+        "polars": (polars.from_pandas(frame), table.sold),
+    }
+    with (
+        muster.Run(uuid.uuid4().hex, workers=1, cluster=cluster.nodes, launch=launched.append) as run,
+        pytest.raises(ValueError, match=cause),
+    ):
+        RandomForestRegressor(run=run).fit(*arguments[form], **settings)
+    assert not launched
+
+
+def test_the_features_are_logged_and_asked_of_whoever_predicts(caplog):
+    with caplog.at_level(logging.INFO, "muster"):
+        model = RandomForestRegressor(1, max_depth=2).fit(OLD, OLD.sold, features=["price", "id"])
+    assert "['price', 'id'], of which ['id'] are categories" in caplog.text
+    assert "'id' has 0 values of its own, and 100.0% of the rows have rarer ones" in caplog.text
+    with pytest.raises(ValueError, match=r"one column for each of \['id'\]"):
+        model.predict(NEW[["price"]])
+    with pytest.raises(ValueError, match="needs a data frame"):
+        model.predict([[1, "a"]])
+    with pytest.raises(ValueError, match="need files, or a data frame"):
+        model.fit([[0]], [0], exclude=["a"])
+    assert model.fit([[0]], [3]).predict([[0]]).tolist() == [3]
