@@ -1,10 +1,5 @@
 # Checking eras in a checkpoint's own trip
 
-**This design is not in the product.** It is commit 186b5600, and was taken out again. With it, three of the simulator's stories failed:
-`SlowNodeStoriesTest.soDoesOneAmongNodes…`, `PullTurnStoriesTest.totalsThatNeverCome…` and `OfferedCallStoriesTest.aGroupThatCannotCommit…`. They are among
-[the seven that pass only on their usual timing](version-gate.md), and the likely trigger is the welcome's extra byte. Taking the design out does not mend them.
-Settle for each whether the story or the system is at fault, and then bring the design back. It must hand `EraChecks` a `BatcherPort`, or it makes a cycle of classes.
-
 ## The problem
 
 Since release 0.6.0, a checkpoint [first asks](bugs/checkpoint-passes-lost-call.md) whether any group that its run has used has gone back in time.

@@ -76,7 +76,7 @@ class Node:
                 channel.received(frames.frame(frames.ROOM, self.room), self.now)
             elif frame[0] == frames.START:
                 self.starts.append(frame[1:])
-            elif frame[0] == frames.CALL:
+            elif frame[0] in (frames.CALL, frames.CHAIN):
                 reader = Reader(frame, 1)
                 self.calls.append((reader.varint(), frame[reader.position :]))
 

@@ -4,11 +4,15 @@ import pickle
 import random
 
 import pytest
+import scripted_node
 from scripted_node import scripted
 
+from muster import Client, OutcomeUnknownError, Status
+from muster._engine.checkpoints import Checkpoint
 from muster._engine.eras import Era, EraRange, EraWatch, Question, SeenEras
+from muster._engine.procedures import Procedure
 from muster._wire import frames
-from muster._wire.primitives import Reader, varint
+from muster._wire.primitives import Reader, text, varint
 
 OLD, NEW, OTHER = Era(0, 2, b"aaaa"), Era(0, 3, b"bbbb"), Era(4, 2, b"cccc")
 UNSEEN = Era(0, 2, b"dddd")
@@ -111,3 +115,95 @@ def test_a_checkpoint_is_sent_only_once_the_groups_that_its_run_used_have_been_j
 
     node.send(frames.frame(frames.ERA_END, OLD.encode() + NEW.encode() + varint(10)))
     assert b"store" in node.calls[-1][1]
+
+
+def test_a_checkpoint_expects_the_latest_ranges_in_the_slots_that_results_came_from():
+    """The Java client's test has the same digest."""
+    first, seen = Era(0, 7, bytes([11, 0, 0, 0])), SeenEras()
+    seen.note(EraRange(0, 100, first), 9)
+    seen.note(EraRange(50, 100, Era(50, 2, bytes([33, 0, 0, 0])), first, 9), 0)
+    seen.note(EraRange(0, 50, first), 0)
+    seen.note(EraRange(100, 200, Era(100, 1, b"eeee")), 0)
+    seen.note(EraRange(1 << 20, (1 << 20) + 1, Era(1 << 20, 1, b"ffff")), 3)
+
+    assert seen.digest_of_used() == -7482998141875362357
+
+
+class TestGuardedCheckpoint:
+    """The home is of this release, and the run has had a result from the era OLD."""
+
+    @pytest.fixture(autouse=True)
+    def begin(self, monkeypatch):
+        body = scripted_node.WELCOME[5:] + text("a:1") + varint(frames.HIGHEST_VERSION)
+        monkeypatch.setattr(scripted_node, "WELCOME", frames.frame(frames.WELCOME, body))
+        self.client, self.node = scripted(monkeypatch, name="ada")
+        self.client.step("first").counter("trees").add()
+        self.reach(OLD, 10)
+        self.node.reply(1)
+        self.node.calls.clear()
+
+    def reach(self, era, index):
+        source = varint(0) + varint(4) + era.encode() + UNSEEN.encode() + varint(99)
+        self.node.send(frames.frame(frames.REACHED, varint(1) + source + varint(index)))
+
+    def sent(self):
+        methods = "expect-eras", "check-eras", "store"
+        return [[method for method in methods if method.encode() in call] for _, call in self.node.calls]
+
+    def reconnect(self):
+        self.node.engine.home.failed(self.node.engine.home.current, "connection reset", self.node.now)
+        self.node.pass_time(0.1)
+
+    def test_it_takes_one_trip(self):
+        saved = self.client.checkpoint(b"1")
+        self.node.reply()
+        assert not saved.done
+        self.node.reply(True)
+
+        assert (saved.done, saved.error) == (True, None)
+        assert self.sent() == [["expect-eras", "store"]]
+
+    def test_after_a_change_of_era_the_store_waits_for_the_clients_judgement(self):
+        self.client.checkpoint(b"1")
+        self.reach(NEW, 0)
+        self.node.reply(status=Status.ABORTED)
+        assert self.sent() == [["expect-eras", "store"]]
+
+        self.node.send(frames.frame(frames.ERA_END, OLD.encode() + NEW.encode() + varint(10)))
+        assert self.sent()[1:] == [["store"]]
+
+    def test_any_other_refusal_is_no_check(self):
+        self.client.checkpoint(b"1")
+        self.node.reply(status=Status.NO_SUCH_METHOD)
+        assert self.sent()[1:] == [["check-eras"]]
+
+    def test_each_copy_is_guarded_until_the_guard_has_passed(self):
+        self.client.checkpoint(b"1")
+        self.reconnect()
+        self.node.reply()
+        self.reconnect()
+        assert self.sent() == [["expect-eras", "store"], ["expect-eras", "store"], ["store"]]
+
+    @pytest.mark.parametrize("refusal", [Status.ABORTED, Status.DENIED])
+    def test_a_refusal_of_a_later_copy_leaves_the_first_in_doubt(self, refusal):
+        saved = self.client.checkpoint(b"1")
+        self.reconnect()
+        self.node.reply(status=refusal)
+        self.node.reply(status=Status.DENIED)
+        assert isinstance(saved.error, OutcomeUnknownError)
+
+    def test_a_long_one_is_sent_only_after_its_check(self):
+        self.client.checkpoint(bytes(64 << 10))
+        assert self.sent() == [["check-eras"]]
+
+
+def test_a_real_node_passes_the_guard_of_a_checkpoint(run, monkeypatch):
+    """Primaries may move meanwhile, so not every guard need pass."""
+    made = []
+    monkeypatch.setattr(Checkpoint, "make", lambda self, call: made.append(call) or Procedure.make(self, call))
+    with Client(namespace=run, name="ada") as worker:
+        for state in range(3):
+            for counter in range(20):
+                worker.counter(str(counter)).add()
+            worker.checkpoint(bytes([state]))
+    assert len(made) < 2 * 3

@@ -117,8 +117,10 @@ def test_a_client_goes_back_to_its_given_address_later_if_listed_ones_have_worke
 def test_handshake_vectors():
     hello, welcome = VECTORS["hello"], VECTORS["welcome"]
     assert frames.hello(hello["token"]).hex() == hello["hex"]
-    expected = welcome["cluster_id"], bytes.fromhex(welcome["id"]), welcome["cluster_time"], welcome["nodes"], None
-    assert frames.read_welcome(Reader(bytes.fromhex(welcome["hex"])[5:])) == expected
+    expected = welcome["cluster_id"], bytes.fromhex(welcome["id"]), welcome["cluster_time"], welcome["nodes"]
+    body = bytes.fromhex(welcome["hex"])[5:]
+    assert frames.read_welcome(Reader(body)) == (*expected, None, 6)
+    assert frames.read_welcome(Reader(body + b"\x03a:1\x07")) == (*expected, "a:1", 7)
 
 
 @pytest.mark.parametrize("case", VECTORS["replies"], ids=lambda case: case["status"])

@@ -85,6 +85,9 @@ class Call:
     #: The only cluster to which it may be sent.
     cluster_id: str | None = None
     progress: ChainProgress | None = None
+    #: A call on turns that the home must make first, in the same trip. Empty once it has passed, so an answer before
+    #: that is its refusal.
+    guard = b""
 
     def __init__(self, operation: bytes, flags: int = frames.GENERATED, identity: bytes = b"") -> None:
         #: A call without one is answered by the client, when it could have been sent.
@@ -126,6 +129,9 @@ class Call:
         else:
             identity = frames.sequenced(self.id.encoded, self.sequence, self.id.floor) + varint(self.stamp) + self.nonce
             header = self._header(frames.GENERATED | frames.NONCE, identity, namespace, self.wait_limit_at - now)
+        if self.guard:
+            first = frames.header(frames.LOGGED, namespace, frames.NO_WAIT_LIMIT, b""), self.guard, False
+            return frames.chain(self.request_id, [first, (header, self.operation, False)])
         return frames.call_head(self.request_id, header, len(self.operation)), self.operation
 
     def _header(self, flags: int, identity: bytes, namespace: int, seconds_left: float) -> bytes:

@@ -49,6 +49,8 @@ class Welcome(NamedTuple):
     nodes: list[str]
     #: The node's own address, if it gave that.
     sender: str | None = None
+    #: What the node speaks, whatever its cluster's version.
+    highest_version: int = VERSION
 
 
 class Result(NamedTuple):
@@ -162,8 +164,9 @@ def read_welcome(reader: Reader) -> Welcome:
     if version != VERSION:
         raise MalformedError(f"version {version}, not {VERSION}")
     cluster_id, client_id, cluster_time = reader.text(), bytes(reader.raw(16)), reader.varint()
+    nodes, sender = read_nodes(reader), reader.text() if reader.has_more() else None
     return Welcome(
-        cluster_id, client_id, cluster_time, read_nodes(reader), reader.text() if reader.has_more() else None
+        cluster_id, client_id, cluster_time, nodes, sender, reader.varint() if reader.has_more() else version
     )
 
 

@@ -19,8 +19,8 @@ public final class Frames {
 
     /**
      * Node: varint version, text cluster id, two i64 of a fresh client id, varint cluster time, varint count and that
-     * many texts: the addresses of an even sample of the nodes, which may include this one. Then comes a text: its own address.
-     * The version is the one that the hello began with.
+     * many texts: the addresses of an even sample of the nodes, which may include this one. Then comes a text: its own address,
+     * and from release 0.7.0 on the varint highest version that it speaks. The first version is the one that the hello began with.
      */
     public static final int WELCOME = 2;
 

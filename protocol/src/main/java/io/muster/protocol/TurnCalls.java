@@ -20,6 +20,12 @@ public final class TurnCalls {
     /** Given FROM TO for each of some rising ranges of slots: null, in an answer that names the present eras of their groups. */
     public static final String CHECK_ERAS = "check-eras";
 
+    /**
+     * Given the digest of the eras that the client expects, and then the same: null if the groups
+     * have those eras, and otherwise {@link Status#ABORTED}, in an answer that names the present ones.
+     */
+    public static final String EXPECT_ERAS = "expect-eras";
+
     public static final String CHECKPOINT_TYPE = "checkpoint";
 
     /** With a client's name after it, the object that holds its checkpoint. */
@@ -71,7 +77,7 @@ public final class TurnCalls {
         return ByteBuffer.wrap(sha256().digest(state));
     }
 
-    private static MessageDigest sha256() {
+    public static MessageDigest sha256() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

@@ -6,6 +6,7 @@ import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
+import io.muster.protocol.eras.EraRange;
 import io.muster.state.core.Slots;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads groups' eras for calls that would not show a group to have gone back in time: a wait, which it may never answer,
@@ -22,14 +25,16 @@ import java.util.function.BooleanSupplier;
  */
 final class EraChecks {
     private final BatcherPort port;
+    private final LongConsumer leaveOutEras;
     private final RelayEras eras;
     private final EraWitness witness;
 
     /** For each group that is being read, those who share the answer. */
     private final Map<Integer, Set<Sharer>> byGroup = new HashMap<>();
 
-    EraChecks(BatcherPort port, RelayEras eras, EraWitness witness) {
+    EraChecks(BatcherPort port, LongConsumer leaveOutEras, RelayEras eras, EraWitness witness) {
         this.port = port;
+        this.leaveOutEras = leaveOutEras;
         this.eras = eras;
         this.witness = witness;
     }
@@ -41,9 +46,9 @@ final class EraChecks {
         }
     }
 
-    /** Answers the call once all these groups have been read, however long that takes. */
-    void beforeCheckpoint(int[] groups, long tag, BooleanSupplier isGone) {
-        Check check = new Check(tag, isGone, groups.length);
+    /** Answers the call once all these groups have been read, however long that takes. It fails if they lack any expected eras. */
+    void beforeCheckpoint(int[] groups, @Nullable Long expectedDigest, long tag, BooleanSupplier isGone) {
+        Check check = new Check(tag, isGone, groups, expectedDigest);
         for (int group : groups) {
             read(group, check);
         }
@@ -80,16 +85,21 @@ final class EraChecks {
 
     private final class Check implements Sharer {
         private static final byte[] NOT_READ = Status.NOT_SENT.result("a group's era could not be read");
+        private static final byte[] OTHER_ERAS = Status.ABORTED.result("the groups' eras are not those expected");
 
         private final long tag;
         private final BooleanSupplier isGone;
+        private final int[] groups;
+        private final @Nullable Long expectedDigest;
         private int unanswered;
         private boolean areAllRead = true;
 
-        Check(long tag, BooleanSupplier isGone, int groups) {
+        Check(long tag, BooleanSupplier isGone, int[] groups, @Nullable Long expectedDigest) {
             this.tag = tag;
             this.isGone = isGone;
-            unanswered = groups;
+            this.groups = groups;
+            this.expectedDigest = expectedDigest;
+            unanswered = groups.length;
         }
 
         @Override
@@ -110,8 +120,18 @@ final class EraChecks {
         }
 
         void answerIfDone() {
-            if (unanswered == 0) {
-                port.answer(tag, areAllRead ? CommonResults.NULL : NOT_READ);
+            if (unanswered > 0) {
+                return;
+            }
+            if (!areAllRead) {
+                port.answer(tag, NOT_READ);
+            } else if (expectedDigest == null) {
+                port.answer(tag, CommonResults.NULL);
+            } else if (expectedDigest == EraRange.digestOf(eras.latestOf(groups))) {
+                leaveOutEras.accept(tag);
+                port.answer(tag, CommonResults.NULL);
+            } else {
+                port.answer(tag, OTHER_ERAS);
             }
         }
     }

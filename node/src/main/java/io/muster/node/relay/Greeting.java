@@ -4,6 +4,7 @@ import io.muster.placement.map.ListedNodes;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Versions;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -15,7 +16,7 @@ final class Greeting {
     static void write(ByteWriter out, long version, RelayNode home, RandomGenerator random) {
         out.varint(version).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
         writeNodes(out.varint(home.announcedTime()), home, random);
-        out.text(home.address());
+        out.text(home.address()).varint(Versions.CURRENT);
     }
 
     static void writeNodes(ByteWriter out, RelayNode home, RandomGenerator random) {

@@ -89,7 +89,7 @@ public final class Relay {
 
         eraJudge = new EraJudge(tasks, counters);
         EraWitness witness = new EraWitness(eraJudge, witnessed, home, tasks);
-        eraChecks = new EraChecks(tasks, eras, witness);
+        eraChecks = new EraChecks(tasks, tasks::leaveOutEras, eras, witness);
         turns = new TurnDesk(tasks, sender::groupIds, eraChecks, home::nowMillis);
         replyWriter = new ReplyWriter(witness);
         runner = new CallRunner(this, admission);

@@ -39,6 +39,13 @@ final class RelayEras {
         return sources;
     }
 
+    /** The ranges of these groups' latest answers to the node. */
+    List<EraRange> latestOf(int[] groups) {
+        List<EraRange> ranges = new ArrayList<>(groups.length);
+        taskSources.forEachOwning(groups, (range, _) -> ranges.add(range));
+        return ranges;
+    }
+
     /** Groups that share a label only cost their clients more frames. */
     CallResult.Source sourceOf(EraRange range, long index) {
         CallResult.Source known = knownByGroup.get(range.start());

@@ -150,6 +150,14 @@ final class TaskPort implements BatcherPort {
         answers.add(new Outcome(tag, result));
     }
 
+    /** Keeps them out of the answer to a call whose client knows them. */
+    void leaveOutEras(long tag) {
+        PendingCall call = relay.pending.find(tag);
+        if (call != null) {
+            call.taskSlots = null;
+        }
+    }
+
     @Override
     public void moveOn(long tag) {
         PendingCall call = relay.pending.find(tag);

@@ -79,10 +79,11 @@ final class TurnDesk {
 
         underWay++;
         try {
-            if (method.equals(TurnCalls.CHECK_ERAS)) {
+            if (method.equals(TurnCalls.CHECK_ERAS) || method.equals(TurnCalls.EXPECT_ERAS)) {
+                Long expected = method.equals(TurnCalls.EXPECT_ERAS) ? arguments.integer("DIGEST") : null;
                 int[] groups = groupsIn(arguments);
                 underWay--; // A check ends with its session.
-                eraChecks.beforeCheckpoint(groups, tag, isGone);
+                eraChecks.beforeCheckpoint(groups, expected, tag, isGone);
                 return groups;
             } else if (underWay > MOST_UNDER_WAY) {
                 answer(tag, Admission.BUSY);

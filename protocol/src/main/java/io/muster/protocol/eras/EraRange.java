@@ -3,6 +3,8 @@ package io.muster.protocol.eras;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.TurnCalls;
+import java.util.List;
 
 /**
  * The slots that a group owned when it gave an answer, from {@code start} to just before {@code end}, and its era.
@@ -29,6 +31,13 @@ public record EraRange(int start, int end, Era era, Era previous, long previousE
 
     public ByteWriter write(ByteWriter out) {
         return previous.write(era.write(out.varint(start).varint(end))).varint(previousEnd);
+    }
+
+    /** What {@link TurnCalls#EXPECT_ERAS} compares. The ranges are in the order of their slots. */
+    public static long digestOf(List<EraRange> ranges) {
+        ByteWriter out = new ByteWriter();
+        ranges.forEach(range -> range.era.write(out.varint(range.start).varint(range.end)));
+        return new ByteReader(TurnCalls.sha256().digest(out.toArray())).i64();
     }
 
     /** For two that share a slot. A split narrows a range in the middle of an era. */

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class SeenEras {
     private static final int ENDS_KEPT = 256;
 
+    /** It follows the slots of all objects. No checkpoint rests on it. */
+    private static final int DIRECTORY_SLOT = 1 << 20;
+
     /** Each entry holds up to the next one's slot, and is null where nothing has been seen. */
     private final NavigableMap<Integer, @Nullable Seen> bySlot = new TreeMap<>();
 
@@ -85,6 +88,23 @@ public final class SeenEras {
             }
         });
         return bounds;
+    }
+
+    /** The latest ranges in the {@linkplain #usedSlots used slots}, in rising order and without the directory's. */
+    public List<EraRange> usedRanges() {
+        List<EraRange> ranges = new ArrayList<>();
+        int usedUpTo = 0;
+        for (Map.Entry<Integer, @Nullable Seen> piece :
+                bySlot.headMap(DIRECTORY_SLOT).entrySet()) {
+            usedUpTo = Math.max(usedUpTo, used.getOrDefault(piece.getKey(), 0));
+            Seen seen = piece.getValue();
+            if (seen != null
+                    && piece.getKey() < usedUpTo
+                    && (ranges.isEmpty() || !ranges.get(ranges.size() - 1).equals(seen.range))) {
+                ranges.add(seen.range);
+            }
+        }
+        return ranges;
     }
 
     /** Null unless the range has been noted, and is the latest in all its slots. */

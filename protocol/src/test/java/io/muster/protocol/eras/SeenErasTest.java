@@ -77,4 +77,19 @@ class SeenErasTest {
         assertThat(seen.note(new EraRange(0, 100, SECOND), 5))
                 .isEqualTo(new EraQuestion(50, new Pair(SECOND, OF_CHILD), 5));
     }
+
+    /** The Python client's test has the same digest. */
+    @Test
+    void aCheckpointExpectsTheLatestRangesInTheSlotsThatResultsCameFrom() {
+        EraRange parent = new EraRange(0, 50, FIRST);
+        EraRange child = new EraRange(50, 100, OF_CHILD, FIRST, 9);
+        seen.note(new EraRange(0, 100, FIRST), 9);
+        seen.note(child, 0);
+        seen.note(parent, 0);
+        seen.note(new EraRange(100, 200, new Era(100, 1, 44)), 0);
+        seen.note(new EraRange(1 << 20, (1 << 20) + 1, new Era(1 << 20, 1, 55)), 3);
+
+        assertThat(seen.usedRanges()).containsExactly(parent, child);
+        assertThat(EraRange.digestOf(seen.usedRanges())).isEqualTo(-7482998141875362357L);
+    }
 }

@@ -33,7 +33,7 @@ final class FuzzedRequests {
             "tasks - claim finish hold part renew release fail failures reopen await abort status grant delete",
             "checkpoint - store load save get",
             "@redis - run peek",
-            "$turns - begin take-over check-eras",
+            "$turns - begin take-over check-eras expect-eras",
             "$node - status map activity backup-open backup-fetch may-join",
             "$range 0 usage clients list waiting rounds types jar $floor $raise-floor",
             "$namespaces all create find resolve list renew");

@@ -61,6 +61,9 @@ public final class Call extends LinkedItems.Item<Call> {
     /** Set if it must be refused in any other cluster. */
     public @Nullable String clusterId;
 
+    /** A call on turns that the home must make first, in the same trip. Null once it has passed, so an answer before that is its refusal. */
+    public @Nullable EncodedOperation guard;
+
     // The rest belongs to those who send it.
 
     public State state = Stage.OVER;
@@ -137,6 +140,9 @@ public final class Call extends LinkedItems.Item<Call> {
         long namespace = isOutsideNamespace() ? CallHeader.DEFAULT_NAMESPACE : clientsNamespace;
         int flags = (retry ? CallHeader.RETRY : 0) | (replacesLimit ? CallHeader.EXTEND : 0);
         int headers = 2 * Long.BYTES + body.count() * (HEADER_BYTES + identity.nameBytes());
+        if (guard != null) {
+            return guardedFrame(guard, flags, namespace, headers);
+        }
         if (!(body instanceof Chain chain)) {
             SplicedBytes frame = SplicedBytes.begin(
                     Frames.CALL, requestId, headers + body.current().encoding.copiedBytes());
@@ -158,6 +164,25 @@ public final class Call extends LinkedItems.Item<Call> {
             LittleEndian.putInt(frame.out.array(), link, (frame.length() - start) | flag);
         }
         return frame.end();
+    }
+
+    private SplicedBytes guardedFrame(EncodedOperation first, int flags, long namespace, int headers) {
+        SplicedBytes frame = SplicedBytes.begin(
+                Frames.CHAIN,
+                requestId,
+                HEADER_BYTES + first.length + headers + body.current().encoding.copiedBytes());
+        addLink(frame, Identity.Unrecorded.LOGGED, first, 0, namespace);
+        addLink(frame, identity, body.current(), flags, namespace);
+        return frame.end();
+    }
+
+    private static void addLink(
+            SplicedBytes frame, Identity identity, EncodedOperation operation, int flags, long namespace) {
+        int link = frame.out.beginSection();
+        int start = frame.length();
+        identity.write(frame.out, flags, namespace, CallHeader.NO_WAIT_LIMIT, operation, 0);
+        frame.add(operation.encoding);
+        LittleEndian.putInt(frame.out.array(), link, frame.length() - start);
     }
 
     private static long millisUntil(long limitAt, long now) {

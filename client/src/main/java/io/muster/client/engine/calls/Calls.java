@@ -91,7 +91,8 @@ public final class Calls extends LinkedItems<Call> {
     }
 
     public void answer(Call call, Result result, long now) {
-        Result told = call.retry ? result.ofRetry() : result;
+        // A guard's refusal says nothing of earlier copies, which it may have let pass.
+        Result told = !call.retry ? result : call.guard == null ? result.ofRetry() : result.inDoubt();
         remove(call);
         if (result.status() == Status.CONFLICT && call.identity instanceof Identity.Generated used && used.renumber()) {
             call.retry = false;

@@ -14,7 +14,9 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
+import io.muster.protocol.eras.EraRange;
 import io.muster.protocol.eras.SeenEras;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointCall extends Handler implements Line.Starter {
     /** More than the other arguments of a store take. */
     private static final int OVERHEAD_BYTES = 64;
+
+    /** The home keeps a guarded store for as long as a group is down, and it is sent again if an era has changed. */
+    private static final int MOST_GUARDED_BYTES = 32 << 10;
 
     private final Series series;
     private final Line line;
@@ -47,25 +52,58 @@ final class CheckpointCall extends Handler implements Line.Starter {
         line.join(entry, this, now);
     }
 
+    /** A rerun skips the calls before a checkpoint, so each group that has had one must show that it has not gone back in time. */
     @Override
     public void start(long now) {
-        if (request.state == null) {
+        List<Integer> slots = request.state == null ? List.of() : seenEras.usedSlots();
+        if (slots.isEmpty()) {
+            send();
+        } else if (Objects.requireNonNull(request.state).length > MOST_GUARDED_BYTES) {
+            checkEras();
+        } else {
+            sendGuarded(slots);
+        }
+    }
+
+    /** A group that is still in the era which the run last saw has lost nothing, so the home can judge that by itself. */
+    private void sendGuarded(List<Integer> slots) {
+        Call store = newCall();
+        if (store.sendsNothing() || store.body.size() > MOST_GUARDED_BYTES) {
+            checkEras();
+            return;
+        }
+        List<Object> arguments = new ArrayList<>(slots);
+        arguments.add(0, EraRange.digestOf(seenEras.usedRanges()));
+        store.guard = Operations.of(TurnCalls.TYPE, series.name, TurnCalls.EXPECT_ERAS, arguments.toArray());
+        store.listener = (result, now) -> {
+            if (store.guard == null) {
+                stored(result, now);
+            } else {
+                guardRefused(result);
+            }
+        };
+        call = store;
+        calls.add(store);
+    }
+
+    private void guardRefused(Result refusal) {
+        call = null;
+        series.isStoreInDoubt |= refusal.isInDoubt();
+        if (refusal.status() == Status.ABORTED) { // It named the present eras, which the connection has judged.
             send();
         } else {
             checkEras();
         }
     }
 
-    /** A rerun skips the calls before a checkpoint, so each group that has had one must show that it has not gone back in time. */
     private void checkEras() {
-        Object[] slots = seenEras.usedSlots().toArray();
-        if (slots.length == 0) {
-            send();
-        } else {
-            CallBody question = Operations.of(TurnCalls.TYPE, series.name, TurnCalls.CHECK_ERAS, slots);
-            check = new Call(Identity.Unrecorded.LOGGED, question, this::checked);
-            calls.add(check);
-        }
+        CallBody question = Operations.of(
+                TurnCalls.TYPE,
+                series.name,
+                TurnCalls.CHECK_ERAS,
+                seenEras.usedSlots().toArray());
+        check = new Call(Identity.Unrecorded.LOGGED, question, this::checked);
+        calls.add(check);
     }
 
     private void checked(Result result, long now) {
@@ -77,15 +115,19 @@ final class CheckpointCall extends Handler implements Line.Starter {
     }
 
     private void send() {
+        call = newCall();
+        calls.add(call);
+    }
+
+    private Call newCall() {
         try {
-            call = request.state == null
+            return request.state == null
                     ? Call.unrecorded(operation(TurnCalls.LOAD), this::loaded)
                     : Call.generated(nextStore(), this::stored);
         } catch (DidNotHappenException e) { // It is too large. Its end must wait until the line has stopped moving.
             Result refusal = new Result(e.status(), String.valueOf(e.getMessage()));
-            call = Call.unrecorded(Call.NOTHING, (nothing, then) -> leaveWith(refusal, then));
+            return Call.unrecorded(Call.NOTHING, (nothing, then) -> leaveWith(refusal, then));
         }
-        calls.add(call);
     }
 
     @Override

@@ -32,6 +32,8 @@ public final class ClientTransport implements Channel.Owner {
 
     private static final Result SPOILED = new Result(Status.NO_ANSWER, LentArrayChangedException.MESSAGE);
 
+    private static final Result NO_GUARDS = new Result(Status.NO_SUCH_METHOD, "the node is of an earlier release");
+
     private final Settings settings;
     private final LearnedCluster learned;
     private final Environment environment;
@@ -179,6 +181,10 @@ public final class ClientTransport implements Channel.Owner {
         if (result.isOk() && call.body instanceof Chain chain && chain.advance(result.value(), now)) {
             return;
         }
+        if (result.isOk() && call.guard != null) {
+            call.guard = null;
+            return;
+        }
         boolean mayFitLater = !result.isOk() && result.equals(Result.OVER_HEAP) && ++call.timesOverHeap % FETCHES != 0;
         if (mayFitLater || result.status().outcome() == Status.Outcome.SEND_AGAIN) {
             call.retry |= result.status() != Status.NOT_SENT;
@@ -215,6 +221,8 @@ public final class ClientTransport implements Channel.Owner {
                 calls.answer(call, proof.refusal(), now);
             } else if (proof != null) {
                 return;
+            } else if (call.guard != null && !channel.takesGuards) {
+                calls.answer(call, NO_GUARDS, now);
             } else if (call.body.isSpoiled()) {
                 calls.answer(call, SPOILED, now);
             } else if (stamp(call, channel, id, now)) {
@@ -254,6 +262,7 @@ public final class ClientTransport implements Channel.Owner {
         Channel way = channel;
         if (channel.nodesListed >= Frames.ADDRESSES_LISTED
                 && call.firstSentAt == NEVER
+                && call.guard == null
                 && settings.homes() == Settings.Homes.ANY) {
             shortcuts = shortcuts == null ? new Shortcuts(this, environment, calls) : shortcuts;
             way = shortcuts.choose(call, channel, now);

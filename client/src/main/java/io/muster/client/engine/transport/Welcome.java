@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * A node's first frame.
  *
  * @param sender the node's own address, if it gave that
+ * @param highestVersion what the node speaks, whatever its cluster's version
  */
 record Welcome(
         String clusterId,
         GeneratedId id,
         long clusterTime,
         List<String> nodes,
-        @Nullable String sender) {
+        @Nullable String sender,
+        long highestVersion) {
     static Welcome read(ByteReader in) {
         long version = in.varint();
         if (version != Frames.VERSION) {
@@ -27,7 +29,9 @@ record Welcome(
         String clusterId = in.text();
         GeneratedId id = new GeneratedId(in.i64(), in.i64());
         long clusterTime = in.varint();
-        return new Welcome(clusterId, id, clusterTime, readNodes(in), in.hasMore() ? in.text() : null);
+        List<String> nodes = readNodes(in);
+        String sender = in.hasMore() ? in.text() : null;
+        return new Welcome(clusterId, id, clusterTime, nodes, sender, in.hasMore() ? in.varint() : version);
     }
 
     static List<String> readNodes(ByteReader in) {

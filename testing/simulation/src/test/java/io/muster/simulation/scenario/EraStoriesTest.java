@@ -320,6 +320,81 @@ class EraStoriesTest extends Story {
         }
     }
 
+    @Test
+    void aCheckpointTakesOneTripUnlessAnEraHasChangedOrItIsLong() {
+        valueOf(client(null).namespaces().createAsync("night"));
+        SimulatedClient worker = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null);
+        valueOf(worker.muster().namespaces().listAsync()); // The directory's era is no part of a check.
+        valueOf(worker.muster().counter(TREES).addAndGetAsync(1));
+        valueOf(worker.muster().counter(ELSEWHERE).addAndGetAsync(1));
+        assertThat(tripsOfCheckpoint(worker, 1)).isOne();
+        assertThat(tripsOfCheckpoint(worker, 64 << 10)).isEqualTo(2);
+
+        restart(primary());
+        untilHealthy();
+        assertThat(tripsOfCheckpoint(worker, 2)).isEqualTo(2);
+        assertThat(tripsOfCheckpoint(worker, 3)).isOne();
+
+        replaceTheHolders();
+        assertThat(tripsOfCheckpoint(worker, 4)).isEqualTo(2);
+        assertThat(tripsOfCheckpoint(worker, 5)).isOne();
+        assertThat(valueOf(namedElsewhere("ada").resumeAsync())).hasValue(new byte[5]);
+    }
+
+    private int tripsOfCheckpoint(SimulatedClient worker, int bytes) {
+        List<Integer> types = new ArrayList<>();
+        worker.afterSending(frame -> types.add((int) frame[Integer.BYTES]));
+        valueOf(worker.muster().checkpointAsync(new byte[bytes]));
+        types.retainAll(List.of(Frames.CALL, Frames.CHAIN));
+        return types.size();
+    }
+
+    /** The home has the store in hand, and nobody is there to judge the eras. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theHomeStoresNoCheckpointOverALossByItself(boolean isLostOnItsWay) {
+        SimulatedClient first = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null);
+        valueOf(first.muster().counter(ELSEWHERE).getAsync());
+        world.runFor(SECOND);
+        List<Integer> sent = new ArrayList<>();
+        Runnable saveAndFreeze = () -> {
+            first.afterSending(frame -> sent.add((int) frame[Integer.BYTES]));
+            first.socket().stallCalls(isLostOnItsWay ? 5 * SECOND : MILLISECOND);
+            var _ = first.muster().checkpointAsync(new byte[1]);
+            within(SECOND, () -> sent.contains(Frames.CHAIN));
+            first.process().kill(); // Its connection stays.
+        };
+        lose(() -> {
+            valueOf(first.muster().counter(TREES).addAndGetAsync(1));
+            if (isLostOnItsWay) {
+                saveAndFreeze.run();
+            }
+        });
+        untilHealthy();
+        if (!isLostOnItsWay) {
+            saveAndFreeze.run();
+        }
+        world.runFor(10 * SECOND);
+
+        assertThat(valueOf(namedElsewhere("ada").resumeAsync())).isEmpty();
+    }
+
+    @Test
+    void aStoredCheckpointWhoseAnswerIsLostInAFailoverSucceedsWhenItIsSentAgain() {
+        SimulatedClient worker = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null);
+        valueOf(worker.muster().counter(TREES).addAndGetAsync(1));
+        worker.socket().stallReplies(MINUTE);
+        var saved = worker.muster().checkpointAsync(new byte[1]);
+        world.runFor(50 * MILLISECOND);
+        assertThat(valueOf(namedElsewhere("ada").resumeAsync())).hasValue(new byte[1]);
+        primary().crash();
+        worker.socket().sever();
+
+        valueOf(saved);
+        valueOf(worker.muster().checkpointAsync(new byte[2]));
+        assertThat(valueOf(namedElsewhere("ada").resumeAsync())).hasValue(new byte[2]);
+    }
+
     private Muster namedElsewhere(String name) {
         return cluster.connect(name, builder().clientName(ELSEWHERE + name), null)
                 .muster();
