@@ -8,6 +8,8 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.eras.EraRange;
 import io.muster.state.core.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -32,6 +34,9 @@ final class EraChecks {
     /** For each group that is being read, those who share the answer. */
     private final Map<Integer, Set<Sharer>> byGroup = new HashMap<>();
 
+    /** A fleet's checkpoints come together, and join this check until any read has an answer or is stuck. */
+    private @Nullable Check open;
+
     EraChecks(BatcherPort port, LongConsumer leaveOutEras, RelayEras eras, EraWitness witness) {
         this.port = port;
         this.leaveOutEras = leaveOutEras;
@@ -48,10 +53,14 @@ final class EraChecks {
 
     /** Answers the call once all these groups have been read, however long that takes. It fails if they lack any expected eras. */
     void beforeCheckpoint(int[] groups, @Nullable Long expectedDigest, long tag, BooleanSupplier isGone) {
-        Check check = new Check(tag, isGone, groups, expectedDigest);
-        for (int group : groups) {
-            read(group, check);
+        Check check = open;
+        if (check == null || !Arrays.equals(check.groups, groups)) {
+            check = open = new Check(groups);
+            for (int group : groups) {
+                read(group, check);
+            }
         }
+        check.askers.add(new Asker(tag, isGone, expectedDigest));
         check.answerIfDone();
     }
 
@@ -62,11 +71,15 @@ final class EraChecks {
             port.call(
                     nothing.write(new ByteWriter()),
                     () -> {
+                        open = null;
                         sharersOf(group).removeIf(Sharer::isGone);
                         List.copyOf(sharersOf(group)).forEach(Sharer::onStuck);
                     },
-                    result -> Objects.requireNonNull(byGroup.remove(group))
-                            .forEach(each -> each.onAnswer(Status.of(result[0]) == Status.OK)));
+                    result -> {
+                        open = null;
+                        Objects.requireNonNull(byGroup.remove(group))
+                                .forEach(each -> each.onAnswer(Status.of(result[0]) == Status.OK));
+                    });
         }
         sharersOf(group).add(sharer);
     }
@@ -83,33 +96,33 @@ final class EraChecks {
         default void onStuck() {}
     }
 
+    private record Asker(
+            long tag, BooleanSupplier isGone, @Nullable Long expectedDigest) {}
+
+    /** The checkpoints that wait for the same reads. */
     private final class Check implements Sharer {
         private static final byte[] NOT_READ = Status.NOT_SENT.result("a group's era could not be read");
         private static final byte[] OTHER_ERAS = Status.ABORTED.result("the groups' eras are not those expected");
 
-        private final long tag;
-        private final BooleanSupplier isGone;
-        private final int[] groups;
-        private final @Nullable Long expectedDigest;
+        final List<Asker> askers = new ArrayList<>();
+        final int[] groups;
         private int unanswered;
         private boolean areAllRead = true;
 
-        Check(long tag, BooleanSupplier isGone, int[] groups, @Nullable Long expectedDigest) {
-            this.tag = tag;
-            this.isGone = isGone;
+        Check(int[] groups) {
             this.groups = groups;
-            this.expectedDigest = expectedDigest;
             unanswered = groups.length;
         }
 
         @Override
         public boolean isGone() {
-            return isGone.getAsBoolean();
+            askers.removeIf(asker -> asker.isGone.getAsBoolean());
+            return askers.isEmpty();
         }
 
         @Override
         public void onStuck() {
-            port.moveOn(tag);
+            askers.forEach(asker -> port.moveOn(asker.tag));
         }
 
         @Override
@@ -120,19 +133,23 @@ final class EraChecks {
         }
 
         void answerIfDone() {
-            if (unanswered > 0) {
-                return;
+            if (unanswered == 0) {
+                long digest = EraRange.digestOf(eras.latestOf(groups));
+                askers.forEach(asker -> port.answer(asker.tag, answerTo(asker, digest)));
+                askers.clear();
             }
+        }
+
+        private byte[] answerTo(Asker asker, long digest) {
             if (!areAllRead) {
-                port.answer(tag, NOT_READ);
-            } else if (expectedDigest == null) {
-                port.answer(tag, CommonResults.NULL);
-            } else if (expectedDigest == EraRange.digestOf(eras.latestOf(groups))) {
-                leaveOutEras.accept(tag);
-                port.answer(tag, CommonResults.NULL);
-            } else {
-                port.answer(tag, OTHER_ERAS);
+                return NOT_READ;
+            } else if (asker.expectedDigest == null) {
+                return CommonResults.NULL;
+            } else if (asker.expectedDigest != digest) {
+                return OTHER_ERAS;
             }
+            leaveOutEras.accept(asker.tag);
+            return CommonResults.NULL;
         }
     }
 
