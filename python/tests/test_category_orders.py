@@ -37,7 +37,9 @@ def order_of(cells, targets, classes=0, weights=None, cuts=1):
     )
     total = len(cells) if weights is None else weights.sum()
     scale, folds = Scale(classes, counted.rows, total, targets.min(), targets.max()), folds_of(len(cells))
-    summed = [sums_of(texts, [counted.values], folds[own], targets[own], its, scale) for texts, own, its in parts]
+    summed = [
+        sums_of([texts[0].slots_in(counted.values)], folds[own], targets[own], its, scale) for texts, own, its in parts
+    ]
     return Order.of(counted.values, in_rounds(sums_together, [*summed, []])[0], scale)
 
 
@@ -83,7 +85,14 @@ def test_the_ranks_of_training_rows_do_not_tell_their_own_labels(classes):
     random = numpy.random.default_rng(0)
     cells, targets = random.integers(5000, size=20_000), random.integers(classes or 2, size=20_000)
     order = order_of(cells, targets if classes else targets.astype(float), classes)
-    assert abs(numpy.corrcoef(order.in_training(texts_of(cells), folds_of(20_000)), targets)[0, 1]) < 0.03
+    assert (
+        abs(
+            numpy.corrcoef(order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(20_000)), targets)[
+                0, 1
+            ]
+        )
+        < 0.03
+    )
     assert numpy.corrcoef(ranks_for_new(order, cells), targets)[0, 1] > 0.2
 
 
@@ -106,7 +115,9 @@ def test_common_values_with_one_mean_stay_apart():
     cells = numpy.arange(8).repeat(500)
     order = order_of(cells, numpy.arange(4000) % 2, 2)
     assert len(set(ranks_for_new(order, numpy.arange(8)))) == 8
-    assert (order.in_training(texts_of(cells), folds_of(4000)) == ranks_for_new(order, cells)).all()
+    assert (
+        order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(4000)) == ranks_for_new(order, cells)
+    ).all()
 
 
 def test_an_unseen_value_stands_with_the_rare_ones_and_a_gap_is_a_value():
@@ -118,7 +129,7 @@ def test_an_unseen_value_stands_with_the_rare_ones_and_a_gap_is_a_value():
 
 def test_the_sums_of_a_billion_rows_do_not_overflow():
     scale, texts = Scale(0, 2**30, 2.0**30, -1.0, 1.0), texts_of(["a", "b"] * 512)
-    (total,) = sums_of([texts], [texts.values], folds_of(1024), numpy.array([-1.0, 1.0] * 512), None, scale)
+    (total,) = sums_of([texts.slots_in(texts.values)], folds_of(1024), numpy.array([-1.0, 1.0] * 512), None, scale)
     for _ in range(20):
         total = sums.Sums.merged(total, total)
     assert total.amounts[0].sum() == 2**60

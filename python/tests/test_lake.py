@@ -1,5 +1,6 @@
 """Which files a source stands for, which of their columns are read, and in which pieces."""
 
+import bz2
 import gzip
 import logging
 import pickle
@@ -292,7 +293,9 @@ def test_reading_imports_no_pandas(tmp_path, form):
 import sys, muster._lake
 table, (piece,) = muster._lake.open_table({str(tmp_path)!r}, "label", has_classes=True)
 cells = table.read(piece)
-cells.numbers(table.numeric), cells.texts("town"), cells.labels(), cells.targets()
+cells.numbers(table.numeric), cells.labels(), cells.targets()
+assert {form == "csv"} or "pyarrow.compute" not in sys.modules
+cells.texts("town")
 print(sorted({{"pandas", "numba", "sklearn"}} & set(sys.modules)))"""
     assert output_of(python("-c", script)) == "[]\n"
 
@@ -357,6 +360,27 @@ def test_a_shifted_row_does_not_pass_for_one_with_a_note(tmp_path):
     (tmp_path / "0.csv").write_text("a,label,note\n1,x\n2,x\n3,5,x\n")
     with pytest.raises(ValueError, match="line 4 has 3 cells, but most lines have 2"):
         opened(tmp_path, exclude=["note"])
+
+
+def test_many_streams_are_read_without_copying_the_rest_for_each(tmp_path, monkeypatch):
+    real, given = bz2.BZ2Decompressor, []
+
+    class Counting:
+        def __init__(self):
+            self._real = real()
+
+        def __getattr__(self, name):
+            return getattr(self._real, name)
+
+        def decompress(self, data):
+            given.append(len(data))
+            return self._real.decompress(data)
+
+    (tmp_path / "0").write_bytes(bz2.compress(b"a,label\n") + bz2.compress(b"9.5,elm\n") * 20_000)
+    table, (piece,) = opened(tmp_path)
+    monkeypatch.setattr(bz2, "BZ2Decompressor", Counting)
+    assert table.read(piece).row_count == 20_000
+    assert 0 < sum(given) < 10_000 * 20_000
 
 
 def test_a_long_csv_file_is_one_piece_of_which_the_driver_reads_the_head(tmp_path, fetched):

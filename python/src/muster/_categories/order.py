@@ -9,7 +9,6 @@ import numpy
 
 from .._lake.arrays import Array
 from .sums import FOLDS, Scale, Sums
-from .texts import Texts
 
 #: So many of the commonest values keep places of their own, for they may matter only beside another feature.
 _COMMON_VALUES = 64
@@ -45,8 +44,8 @@ class Order(NamedTuple):
         ranks = numpy.append(0, (numpy.bincount(keys.ravel()) > 0).cumsum())[keys]
         return Order(vocabulary, ranks.astype(numpy.min_scalar_type(ranks.max())))
 
-    def in_training(self, texts: Texts, folds: Array) -> Array:
-        ranks: Array = self.ranks.ravel()[texts.slots_in(self.vocabulary) * (FOLDS + 1) + folds]
+    def in_training(self, slots: Array, folds: Array) -> Array:
+        ranks: Array = self.ranks.ravel()[slots * (FOLDS + 1) + folds]
         return ranks
 
 
@@ -103,7 +102,7 @@ class _Effects:
 
 def _edges(sizes: Array, weights: Array, steps: int) -> Array:
     order = numpy.flatnonzero(weights)
-    order = order[sizes[order].argsort(kind="stable")]
-    below = weights[order].cumsum()
+    order = order[sizes[order].argsort()]
+    below = numpy.ceil(weights[order] * 1024).cumsum()  # Whole, so that the order of equal sizes cannot matter.
     by_weight = sizes[order[below.searchsorted(below[-1] * numpy.arange(1, steps) / steps)]]
     return numpy.union1d(by_weight, numpy.linspace(sizes[order[0]], sizes[order[-1]], steps + 1)[1:-1])

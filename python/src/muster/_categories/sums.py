@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy
 
 from .._lake.arrays import Array
-from .texts import Texts
+from .texts import on_columns
 
 FOLDS = 5
 #: Of all columns together. A value has one for each fold and class that it occurs with.
@@ -59,25 +59,20 @@ class Sums(NamedTuple):
         return _unpacked, (_narrowed(numpy.diff(self.keys, prepend=0)), _narrowed(self.amounts), self.squares)
 
 
-def sums_of(
-    columns: Sequence[Texts],
-    vocabularies: Sequence[Any],
-    folds: Array,
-    targets: Array,
-    weights: Array | None,
-    scale: Scale,
-) -> list[Sums]:
+def sums_of(slots: Sequence[Array], folds: Array, targets: Array, weights: Array | None, scale: Scale) -> list[Sums]:
+    """Given the rows' slots in each column."""
     amounts, width = scale.amounts(targets, weights), max(1, scale.classes)
     within, squares = folds * width + (targets if scale.classes else 0), int(amounts[2:].sum())
-    return [
-        Sums(*_by_key(texts.slots_in(vocabulary) * numpy.int64(FOLDS * width) + within, amounts[:2]), squares)
-        for texts, vocabulary in zip(columns, vocabularies)
-    ]
+    return [Sums(*_by_key(own.astype(numpy.int64) * (FOLDS * width) + within, amounts[:2]), squares) for own in slots]
 
 
 def sums_together(parts: Iterable[list[Sums]]) -> list[Sums]:
     """A part with no rows has no sums."""
-    return reduce(lambda first, second: list(map(Sums.merged, first, second)) or first or second, parts, [])
+
+    def merged(first: list[Sums], second: list[Sums]) -> list[Sums]:
+        return on_columns(lambda both: Sums.merged(*both), list(zip(first, second))) or first or second
+
+    return reduce(merged, parts, [])
 
 
 def _by_key(keys: Array, amounts: Array) -> tuple[Array, Array]:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Sequence
-from functools import reduce
 from typing import Any, NamedTuple
 
 import numpy
@@ -12,7 +11,7 @@ import pyarrow.compute
 
 from .._lake.arrays import Array, as_array, taken
 from .sums import FOLDS, MOST_SUMS
-from .texts import Texts
+from .texts import Texts, on_columns
 
 #: Of one column, and of all together.
 MOST_VALUES, _MOST_VALUES_IN_ALL = 1 << 18, 1 << 22
@@ -38,9 +37,10 @@ class Tally(NamedTuple):
             counts *= as_array(pyarrow.compute.is_in(texts.values, among), bool)
         return Tally(texts.values, counts, 0, len(which))._compacted(most)
 
-    def merged(self, other: Tally, most: int) -> Tally:
-        values, counts = pyarrow.concat_arrays([self.values, other.values]), numpy.append(self.counts, other.counts)
-        return Tally(values, counts, self.error + other.error, self.rows + other.rows)._compacted(most)
+    @staticmethod
+    def together(parts: Sequence[Tally], most: int) -> Tally:
+        values, counts, errors, rows = zip(*parts)
+        return Tally(pyarrow.concat_arrays(values), numpy.concatenate(counts), sum(errors), sum(rows))._compacted(most)
 
     def at_least(self, count: int) -> Tally:
         kept = numpy.flatnonzero(self.counts >= count)
@@ -63,12 +63,17 @@ def tallies_of(columns: Sequence[Texts], weights: Array | None, among: Sequence[
 
 
 def tallies_together(parts: Iterable[list[Tally]]) -> list[Tally]:
-    """A part with no rows has no tallies."""
+    """A part with no rows has no tallies. Parts wait while there is room, so that few values are hashed twice."""
+    waiting: list[list[Tally]] = []
+    for part in filter(None, parts):
+        if sum(len(tally.counts) for own in waiting for tally in own) > _MOST_VALUES_IN_ALL:
+            waiting = [_merged(waiting)]
+        waiting.append(part)
+    return waiting[0] if len(waiting) == 1 else _merged(waiting)
 
-    def merged(first: list[Tally], second: list[Tally]) -> list[Tally]:
-        return [one.merged(other, most_values(len(first))) for one, other in zip(first, second)] or first or second
 
-    return reduce(merged, parts, [])
+def _merged(parts: list[list[Tally]]) -> list[Tally]:
+    return on_columns(lambda own: Tally.together(own, most_values(len(parts[0]))), list(zip(*parts)))
 
 
 def vocabularies(tally: Callable[[Sequence[Any] | None], list[Tally]], classes: int) -> list[Tally]:
@@ -80,7 +85,7 @@ def vocabularies(tally: Callable[[Sequence[Any] | None], list[Tally]], classes: 
     tallies = [own.at_least(floor - own.error) for own, floor in zip(tallies, floors)]
     if any(own.error and len(own.counts) for own in tallies):
         tallies = [own.at_least(floor) for own, floor in zip(tally([own.values for own in tallies]), floors)]
-    tallies = list(map(_commonest_first, tallies))
+    tallies = on_columns(_commonest_first, tallies)
     counts = numpy.concatenate([own.counts for own in tallies])
     order = numpy.argsort(-counts, kind="stable")
     fitting = order[counts[order].clip(max=FOLDS * max(1, classes)).cumsum() <= MOST_SUMS]

@@ -4,16 +4,25 @@ from __future__ import annotations
 
 import hashlib
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any, Callable, NamedTuple, TypeVar
 
 import numpy
 import pyarrow
 import pyarrow.compute
 
-from .._lake.arrays import Array, as_array, as_texts
+from .._lake.arrays import Array, as_array, as_texts, taken
+from .._run.threads import map_on_threads
 
 #: How `str` spells gaps. A plain pipeline cannot tell these texts from gaps, so nobody does. The first stands for all.
 GAPS = "None", "nan", "<NA>"
+_MOST_THREADS = 8
+
+T = TypeVar("T")
+
+
+def on_columns(function: Callable[[Any], T], columns: Sequence[Any]) -> list[T]:
+    """Side by side, since Arrow and NumPy release the interpreter's lock."""
+    return list(map_on_threads("muster-categories", min(_MOST_THREADS, pyarrow.cpu_count()), function, columns))
 
 
 class Texts(NamedTuple):
@@ -25,8 +34,9 @@ class Texts(NamedTuple):
     @staticmethod
     def of(values: Any, which: Array) -> Texts:
         """Here -1 stands for a gap."""
-        is_gap = as_array(pyarrow.compute.is_in(values, as_texts(GAPS)), bool)
-        places = numpy.append(numpy.where(is_gap, len(values), numpy.arange(len(values))), len(values))
+        lengths, places = as_array(pyarrow.compute.binary_length(values), numpy.int64), numpy.arange(len(values) + 1)
+        short = numpy.flatnonzero(lengths <= max(map(len, GAPS)))
+        places[short[as_array(pyarrow.compute.is_in(taken(values, short), as_texts(GAPS)), bool)]] = len(values)
         return Texts(pyarrow.concat_arrays([values, as_texts(GAPS[:1])]), places.astype(numpy.int32)[which])
 
     @staticmethod

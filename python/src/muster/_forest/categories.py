@@ -12,9 +12,8 @@ import numpy
 from .._categories.order import Order
 from .._categories.sums import FOLDS, Scale, Sums, sums_of, sums_together
 from .._categories.tally import Tally, tallies_of, tallies_together, vocabularies
-from .._categories.texts import Texts
-from .._run.threads import map_on_threads
-from .rows import THREADS, Array, Rows, scramble, tickets_at
+from .._categories.texts import Texts, on_columns
+from .rows import Array, Rows, scramble, tickets_at
 from .staff import Desk, Staff, Stage
 from .summary import Summary
 
@@ -22,6 +21,12 @@ _log = logging.getLogger("muster")
 
 #: Of a regression's targets that are not zero. So few may be clipped, or one outlier would drown all values' means.
 _OUTLYING_SHARE = 0.001
+
+
+class Orders(NamedTuple):
+    #: It pins the table's contents, and how they are bundled.
+    key: str
+    by_feature: dict[int, Order]
 
 
 class Unranked(NamedTuple):
@@ -38,11 +43,21 @@ class Unranked(NamedTuple):
         """By the rows' places. By their contents, all rows with one value and label could share a fold."""
         return (scramble(~tickets_at(self.first_row, len(self.rows.targets))) % numpy.uint64(FOLDS)).astype(numpy.int32)
 
-    def ranked(self, orders: dict[int, Order]) -> Rows:
-        """The orders are by the numbers of their features. It fills in the rows that it holds."""
-        folds = self.folds()
-        for (feature, order), texts in zip(orders.items(), self.texts):
-            self.rows.features[:, feature] = order.in_training(texts, folds)
+    def slots(self, desk: Desk, key: str, vocabularies: Sequence[Any]) -> list[Array]:
+        """Of each category's rows. Three stages need them, so the desk keeps them."""
+        slots: list[Array] | None = desk.held((key, self.first_row))
+        if slots is None:
+            slots = list(map(Texts.slots_in, self.texts, vocabularies))
+            desk.hold((key, self.first_row), slots, sum(own.nbytes for own in slots))
+        return slots
+
+    def ranked(self, desk: Desk, orders: Orders, is_last_use: bool) -> Rows:
+        """It fills in the rows that it holds."""
+        folds, vocabularies = self.folds(), [order.vocabulary for order in orders.by_feature.values()]
+        for (feature, order), slots in zip(orders.by_feature.items(), self.slots(desk, orders.key, vocabularies)):
+            self.rows.features[:, feature] = order.in_training(slots, folds)
+        if is_last_use:
+            desk.drop((orders.key, self.first_row))
         return self.rows
 
 
@@ -52,8 +67,8 @@ class _Bundle(Protocol):
 
 def orders_of(
     staff: Staff, key: str, bundles: Sequence[_Bundle], seats: int, table: Summary, classes: int, names: dict[int, str]
-) -> dict[int, Order]:
-    """`key` pins the bundles' contents, and `names` has the categories by the numbers of their features."""
+) -> Orders:
+    """`names` has the categories by the numbers of their features."""
 
     def tally(among: Sequence[Any] | None) -> list[Tally]:
         name = f"{'tally' if among is None else 'recount'}-{key}"
@@ -68,10 +83,10 @@ def orders_of(
     bound = math.inf if classes else _bound_of_usual_targets(table)
     lowest, highest = max(table.lowest_target, -bound), min(table.highest_target, bound)
     scale, values = Scale(classes, table.weighted_count, table.total_weight, lowest, highest), [k.values for k in kept]
-    sums: list[Sums] = staff.merged(Stage(f"sums-{key}", _sum, (values, scale), bundles, seats), sums_together)
-    orders = map_on_threads("muster-forest", THREADS, lambda k: Order.of(values[k], sums[k], scale), range(len(sums)))
+    sums: list[Sums] = staff.merged(Stage(f"sums-{key}", _sum, (key, values, scale), bundles, seats), sums_together)
+    orders = on_columns(lambda k: Order.of(values[k], sums[k], scale), range(len(sums)))
     _log.debug("ordered the categories")
-    return dict(zip(names, orders))
+    return Orders(key, dict(zip(names, orders)))
 
 
 def _bound_of_usual_targets(table: Summary) -> float:
@@ -88,6 +103,8 @@ def _tally(desk: Desk, among: Sequence[Any] | None, bundle: _Bundle) -> list[Tal
     return [] if own is None else tallies_of(own.texts, own.rows.weights, among)
 
 
-def _sum(desk: Desk, terms: tuple[Sequence[Any], Scale], bundle: _Bundle) -> list[Sums]:
-    (values, scale), own = terms, bundle.unranked(desk)
-    return [] if own is None else sums_of(own.texts, values, own.folds(), own.rows.targets, own.rows.weights, scale)
+def _sum(desk: Desk, terms: tuple[str, Sequence[Any], Scale], bundle: _Bundle) -> list[Sums]:
+    (key, values, scale), own = terms, bundle.unranked(desk)
+    if own is None:
+        return []
+    return sums_of(own.slots(desk, key, values), own.folds(), own.rows.targets, own.rows.weights, scale)

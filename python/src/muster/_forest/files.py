@@ -8,11 +8,10 @@ import os
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from .._categories.order import Order
 from .._categories.texts import Texts
 from .._lake import Piece, Table
 from .._lake.labels import Labels, classes_of
-from .categories import Unranked
+from .categories import Orders, Unranked
 from .retries import despite_failures
 from .rows import Array, Rows, joined
 from .staff import Desk, Staff, Stage
@@ -65,7 +64,7 @@ class FileBundle(NamedTuple):
     #: Each with its digest, and the class of each of its own labels.
     pieces: Sequence[tuple[Piece, bytes, Array | None]]
     #: Of the categories, once they are known.
-    orders: dict[int, Order]
+    orders: Orders | None = None
 
     def unranked(self, desk: Desk) -> Unranked | None:
         """Reads only the pieces that this worker does not hold."""
@@ -84,7 +83,7 @@ class FileBundle(NamedTuple):
             return own and own.rows
         if len(self.pieces) == 1:  # An equal piece elsewhere in the table shares the held rows, but not their folds.
             own = own._replace(rows=own.rows._replace(features=own.rows.features.copy("K")))
-        return own.ranked(self.orders)
+        return own.ranked(desk, self.orders, is_last_use)
 
 
 def piece_bytes_for(memory: int) -> int:
@@ -115,7 +114,7 @@ class Census:
         first_row, numbering = 0, iter(numbers)
         for group in [found] if self.summary.is_tiny else by_group:
             own = [(each.piece, each.digest, next(numbering)) for each in group]
-            self.bundles.append(FileBundle(first_row, table, own, {}))
+            self.bundles.append(FileBundle(first_row, table, own))
             first_row += sum(each.summary.row_count for each in group)
 
 

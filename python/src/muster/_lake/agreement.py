@@ -180,7 +180,7 @@ def _without_row_numbers(table: Table, looks: list[_Look], piece_bytes: int) -> 
 
 def _possible_row_numbers(cells: Cells, name: str) -> Array | None:
     with suppress(ValueError):  # It holds words.
-        numbers = cells.exact_numbers(name)[:_MOST_ROW_NUMBERS]
+        numbers = cells.exact_numbers(name)[:_MOST_ROW_NUMBERS].astype(float)
         if could_number_rows(numbers) or numpy.isnan(numbers).any():
             return numbers
     return None

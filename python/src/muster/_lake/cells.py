@@ -15,6 +15,11 @@ from .written import UNDECLARED, numbers_in
 
 _EXTENSION = b"ARROW:extension:name"
 _kinds = pyarrow.types
+#: These need no `pyarrow.compute`, which takes a worker 0.1 s to import.
+_DTYPES: dict[str, Any] = {
+    str(pyarrow.from_numpy_dtype(dtype)): dtype
+    for dtype in [bool, "f2", "f4", "f8", *(kind + size for kind in "iu" for size in "1248")]
+}
 
 
 def is_text(kind: Any) -> bool:
@@ -66,8 +71,8 @@ class Cells(NamedTuple):
 
     def exact_numbers(self, name: str) -> Array:
         column = self._decoded(name)
-        if column.type == pyarrow.float32():
-            return as_array(column, numpy.float32, numpy.nan)
+        if (dtype := _DTYPES.get(str(column.type))) and (numpy.dtype(dtype).kind == "f" or not column.null_count):
+            return as_array(column, dtype, numpy.nan)
         if is_text(column.type):
             numbers, is_bad = numbers_in(self._as_text(column, name))
             if is_bad.any():
@@ -107,35 +112,32 @@ class Cells(NamedTuple):
 
     def labels(self) -> tuple[Labels, Array]:
         """The distinct labels, and which of them each row has."""
+        name, column = self.label, self._decoded(self.label)
+        if column.null_count:
+            self._refuse_any(as_array(column.is_null(nan_is_null=True), bool), name, "is missing")
+        if _is_extension(self.arrow.field(name)) or _kinds.is_time(column.type):
+            self._refuse(name, "must hold numbers, text, dates, timestamps or durations: save it as text")
+        dtype = _DTYPES.get(str(column.type))
+        if dtype is None and not _kinds.is_temporal(column.type):
+            return self._spelt_labels(column)
+        values = as_array(column, dtype) if dtype else column.to_numpy()
+        self._refuse_any(numpy.isnan(values), name, "is missing")
+        self._refuse_any(numpy.isinf(values), name, "is infinite")
+        distinct, first_rows, which = numpy.unique(values, return_index=True, return_inverse=True)
+        distinct = distinct.view(numpy.int64) if values.dtype.kind == "m" else distinct
+        texts = [str(Decimal(float(each)) if values.dtype.kind == "f" and each % 1 == 0 else each) for each in distinct]
+        return Labels(texts, (first_rows + self.rows_before).tolist(), values.dtype), which
+
+    def _spelt_labels(self, column: Any) -> tuple[Labels, Array]:
         from pyarrow import compute
 
-        name, column = self.label, self._decoded(self.label)
-        kind = column.type
-        self._refuse_any(as_array(column.is_null(nan_is_null=True), bool), name, "is missing")
-        if _is_extension(self.arrow.field(name)) or _kinds.is_time(kind):
-            self._refuse(name, "must hold numbers, text, dates, timestamps or durations: save it as text")
-        is_plain = _kinds.is_temporal(kind) or (_is_number(kind) and not _kinds.is_decimal(kind))
-        if not is_plain:
-            column = self._as_text(column, name)
-            column = compute.utf8_trim_whitespace(column) if self._is_undeclared(name) else column
-        encoded = column.combine_chunks().dictionary_encode()
-        which = as_array(encoded.indices, numpy.int32).astype(numpy.intp)
-        first_rows = numpy.maximum.accumulate(which).searchsorted(range(len(encoded.dictionary))) + self.rows_before
-        if not is_plain:
-            texts = encoded.dictionary.to_pylist()
-            self._refuse_any(numpy.array([not text for text in texts], bool)[which], name, "is missing")
-            dtype = None if self._is_undeclared(name) else numpy.dtype(object if _kinds.is_decimal(kind) else str)
-            return Labels(texts, first_rows.tolist(), dtype), which
-        if _kinds.is_temporal(kind):
-            values = encoded.dictionary.to_numpy(zero_copy_only=False)
-        else:
-            values = numpy.array(
-                encoded.dictionary.to_pylist(), {"halffloat": "f2", "float": "f4"}.get(str(kind), str(kind))
-            )
-        self._refuse_any(numpy.isinf(values)[which], name, "is infinite")
-        distinct = values.view(numpy.int64) if values.dtype.kind == "m" else values
-        texts = [str(Decimal(float(each)) if values.dtype.kind == "f" and each % 1 == 0 else each) for each in distinct]
-        return Labels(texts, first_rows.tolist(), values.dtype), which
+        cells, dtype = self._as_text(column, self.label), numpy.dtype(object if _kinds.is_decimal(column.type) else str)
+        is_undeclared = self._is_undeclared(self.label)
+        encoded = (compute.utf8_trim_whitespace(cells) if is_undeclared else cells).combine_chunks().dictionary_encode()
+        texts, which = encoded.dictionary.to_pylist(), as_array(encoded.indices, numpy.int32).astype(numpy.intp)
+        self._refuse_any(numpy.array([not text for text in texts], bool)[which], self.label, "is missing")
+        first_rows = numpy.maximum.accumulate(which).searchsorted(range(len(texts))) + self.rows_before
+        return Labels(texts, first_rows.tolist(), None if is_undeclared else dtype), which
 
     def _whole_column(self, name: str) -> Array:
         numbers = self.exact_numbers(name).astype(numpy.float64)

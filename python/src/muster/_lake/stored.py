@@ -53,16 +53,20 @@ class Stored(io.RawIOBase):
             self._fetched[start] = data
 
     def read(self, size: int | None = -1) -> bytes:
+        return bytes(self.read_buffer(size))
+
+    def read_buffer(self, size: int | None = -1) -> memoryview:
+        """PyArrow prefers it, as it copies nothing."""
         start = self._position
         end = self.size if size is None or size < 0 else min(self.size, start + size)
         if start >= end:
-            return b""
+            return memoryview(b"")
         if self._held(start, end) is None:
             self.fetch([(start, max(end, min(self.size, start + _BLOCK_BYTES)))])
         if (data := self._held(start, end)) is None:
             raise ValueError("it has been cut short")
         self._position = end
-        return bytes(data)
+        return data
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         self._position = offset + (0, self._position, self.size)[whence]

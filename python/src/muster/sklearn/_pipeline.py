@@ -31,8 +31,8 @@ def _for_numbers() -> list[Any]:
 
 def _for_texts(category: Ranks) -> list[Any]:
     """With one row for each value, the encoder's means are the ranks."""
-    values, ranks = numpy.array(category.values.to_pylist(), object), category.ranks.astype(float)
-    encoder = TargetEncoder(target_type="continuous", smooth=0.0).fit(values[:, None], ranks[1:])
-    encoder.target_mean_ = ranks[0]
+    values, ranks = numpy.array(list(category.by_value), object), numpy.array(list(category.by_value.values()), float)
+    encoder = TargetEncoder(target_type="continuous", smooth=0.0).fit(values[:, None], ranks)
+    encoder.target_mean_ = float(category.of_others)
     as_objects = FunctionTransformer(numpy.asarray, kw_args={"dtype": object})
     return [as_objects, FunctionTransformer(methodcaller("astype", str)), encoder]

@@ -90,11 +90,11 @@ class Training(ExitStack):
             orders = orders_of(self._staff, key, census.bundles, self._seats, self._summary, classes, categories)
             census.bundles = [bundle._replace(orders=orders) for bundle in census.bundles]
         else:
-            whole = Unranked(0, self._held, texts)
-            orders = orders_of(Here(1), "", [whole], 0, self._summary, classes, categories)
-            rows = whole.ranked(orders)
+            whole, here = Unranked(0, self._held, texts), Here(1)
+            orders = orders_of(here, "", [whole], 0, self._summary, classes, categories)
+            rows = whole.ranked(here.desk, orders, is_last_use=True)
             self._held = rows._replace(features=numpy.ascontiguousarray(rows.features))
-        return {feature: Ranks.of(order) for feature, order in orders.items()}
+        return {feature: Ranks.of(order) for feature, order in orders.by_feature.items()}
 
     def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
         """`names` are those of the features."""
