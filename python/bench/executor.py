@@ -1,6 +1,6 @@
 """Times a run's executor against MUSTER_CLUSTER, or with --ray the same calls on Ray. It prints a line of JSON.
 
-python3 python/bench/executor.py --workers 256 [--large]
+python3 python/bench/executor.py --workers 256 [--large] [--launched] [--deaths]
 """
 
 from __future__ import annotations
@@ -8,7 +8,10 @@ from __future__ import annotations
 import argparse
 import json
 import os
+import signal
 import statistics
+import subprocess
+import sys
 import tempfile
 import time
 import uuid
@@ -37,10 +40,17 @@ def noise(count: int) -> Any:
 
 
 @contextmanager
-def on_muster(workers: int) -> Iterator[dict[str, Each]]:
+def on_muster(workers: int, launched: bool) -> Iterator[dict[str, Each]]:
     import muster
 
-    with muster.Run(uuid.uuid4().hex, workers) as run:
+    def launch(event: dict[str, str]) -> None:
+        variables = {f"MUSTER_{key.upper()}": value for key, value in event.items()}
+        subprocess.run([sys.executable, "-m", "muster.worker", "--idle", "60"], env={**os.environ, **variables})
+
+    start = time.monotonic()
+    with muster.Run(uuid.uuid4().hex, workers, launch=launch if launched else None) as run:
+        run.executor.submit(int).result()
+        print(f"The first result came after {time.monotonic() - start:.3f} s", file=sys.stderr)
         submit = run.executor.submit
         yield {
             "submit": lambda function, items: [each.result() for each in [submit(function, item) for item in items]],
@@ -78,6 +88,28 @@ def workers_cpu(each: Each, workers: int) -> float:
     return float(sum(by_worker.values()))
 
 
+def die_at_first(mark: str) -> float:
+    """Returns how long ago its first attempt died."""
+    if os.path.exists(mark):
+        return time.time() - os.stat(mark).st_mtime
+    with open(mark, "w"):
+        os.kill(os.getpid(), signal.SIGKILL)
+    raise AssertionError
+
+
+def delays_by_deaths(each: Each, workers: int) -> dict[str, float]:
+    """The worst of five. A killed idle worker still gets one of the next calls, since workers take turns."""
+    idle, busy = [], []
+    with tempfile.TemporaryDirectory() as folder:
+        for number in range(5):
+            workers_cpu(each, workers)
+            busy += each(die_at_first, [f"{folder}/{number}"])
+            workers_cpu(each, workers)
+            os.kill(each(nap, [0])[0][0], signal.SIGKILL)
+            idle.append(sum(timed(each, nap, [0])[1] for _ in range(workers)))
+    return {"idle_death_s": max(idle), "busy_death_s": max(busy)}
+
+
 def measure(ways: dict[str, Each], workers: int, count: int, large: bool) -> dict[str, float]:
     each, figures, numbers = ways["submit"], {}, list(range(count))
     workers_cpu(each, workers)
@@ -108,11 +140,15 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--count", type=int, default=4000, help="of calls")
     parser.add_argument("--large", action="store_true", help="also time an argument and a result of 100 MB")
+    parser.add_argument("--launched", action="store_true", help="start the workers as a platform would")
+    parser.add_argument("--deaths", action="store_true", help="also time what a killed worker costs a call")
     parser.add_argument("--ray", action="store_true")
     given = parser.parse_args()
     os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    with (on_ray if given.ray else on_muster)(given.workers) as ways:
+    with on_ray(given.workers) if given.ray else on_muster(given.workers, given.launched) as ways:
         figures = measure(ways, given.workers, given.count, given.large)
+        if given.deaths:
+            figures.update(delays_by_deaths(ways["submit"], given.workers))
     print(json.dumps({"workers": given.workers, **{name: float(f"{each:.3g}") for name, each in figures.items()}}))
 
 

@@ -84,6 +84,14 @@ def fill_quota(night):
     return ballast
 
 
+def reports_of(client):
+    """What the cluster keeps of a run's outcomes."""
+    line, reports = client.object("run:calls", "run/calls"), []
+    while page := line.read("reports", reports[-1][0] if reports else 0):
+        reports += page
+    return reports
+
+
 def free_ports(count):
     """The first of `count` in a row, below those that the system gives to outgoing connections."""
     # Each process of a parallel run has its own, since a port is free while its node is down.

@@ -10,7 +10,7 @@ from concurrent.futures import BrokenExecutor, ThreadPoolExecutor, wait
 import numpy
 import pandas
 import pytest
-from conftest import eventually, fill_quota, output_of, python
+from conftest import eventually, fill_quota, output_of, python, reports_of
 from sklearn import ensemble
 from sklearn.model_selection import GridSearchCV
 from sklearn.pipeline import make_pipeline
@@ -147,11 +147,10 @@ def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(nigh
 def test_the_driver_of_local_workers_grows_a_small_forest_itself_as_they_would(night, kind, gap, monkeypatch):
     X, y = table(kind)
     X = X.fillna(gap)
-    calls = night.client.map("run/states")
-    counts, models = [calls.size()], []
+    counts, models = [len(reports_of(night.client))], []
     for _ in range(2):
         models.append(nodes_of(kind(7, random_state=5, run=night).fit(X, y)))
-        counts.append(calls.size())
+        counts.append(len(reports_of(night.client)))
         monkeypatch.undo()
     assert counts[0] < counts[1] == counts[2]
     assert models[0] == models[1]

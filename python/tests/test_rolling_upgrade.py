@@ -99,20 +99,26 @@ def assert_that_version_7_is_refused_at(node):
 
 
 @pytest.mark.slow
-def test_both_releases_train_exact_forests_through_a_whole_upgrade(old_cluster):
-    with start_python("previous", TRAINING) as previous, start_python("current", TRAINING) as current:
+def test_the_previous_release_trains_exact_forests_through_a_whole_upgrade_and_this_one_after_it(old_cluster):
+    with start_python("previous", TRAINING) as previous:
         try:
-            assert previous.stdout.readline() == current.stdout.readline() == "training\n"
+            assert previous.stdout.readline() == "training\n"
             for index, release in (0, "current"), (0, "previous"), (0, "current"), (1, "current"), (2, "current"):
+                with pytest.raises(muster.DidNotHappenError, match="upgrade finish"):
+                    muster.Run("night", workers=1)
                 replace_node(old_cluster, index, release)
                 if index == 1:
                     for node in os.environ["MUSTER_CLUSTER"].split(",")[1:]:  # Of each release.
                         assert_that_version_7_is_refused_at(node)
+            with pytest.raises(muster.DidNotHappenError, match="upgrade finish"):
+                muster.Run("night", workers=1)
             operate("current", "upgrade", "finish")
             assert json.loads(operate("current", "status", "--json"))["version"] == 7
+            with start_python("current", TRAINING) as current:
+                assert output_of(current).startswith("training\n")
         finally:
-            fits = [int(output_of(driver)) for driver in (previous, current)]
-    assert min(fits) > 1
+            fits = int(output_of(previous))
+    assert fits > 1
 
 
 @pytest.mark.parametrize(("driver", "worker"), [("current", "previous"), ("previous", "current")])

@@ -17,13 +17,14 @@ import cloudpickle
 import joblib
 import numpy
 import pytest
-from conftest import eventually, fails_with, fill_quota, output_of, python
+from conftest import eventually, fails_with, fill_quota, output_of, python, reports_of
 
 import muster
 import muster.worker
-from muster._run import board, progress, results
+from muster._run import board, results, shift
 from muster._run.board import Board, patiently
 from muster._run.data import Store
+from muster._run.line import Line
 from muster._run.pickling import LARGE_BYTES
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
@@ -107,14 +108,14 @@ def test_large_data_is_stored_once_cached_and_freed(name, tmp_path, in_files):
         assert night.executor.submit(numpy.sum, shared).result() == rows.sum()
         assert "read-only" in str(night.executor.submit(lambda given: given.fill(0), shared).exception())
     with muster.Client(namespace=night.namespace) as client:
-        assert client.map("run/data").size() == client.map("run/states").size() == 0
+        assert client.map("run/data").size() == len(reports_of(client)) == 0
     assert not list(tmp_path.glob("*/*"))
 
 
 def test_results_past_the_bound_are_freed_once_delivered(night, monkeypatch):
     monkeypatch.setattr(results, "_KEPT_BYTES", 1 << 20)
     assert list(night.executor.map(bytes, [400_000] * 6)) == [bytes(400_000)] * 6
-    assert night.client.map("run/states").size() == night.client.map("run/data").size() == 2
+    assert len(reports_of(night.client)) == night.client.map("run/data").size() == 2
 
 
 def test_the_driver_and_the_workers_wait_for_room(night, caplog):
@@ -137,26 +138,22 @@ def test_the_driver_and_the_workers_wait_for_room(night, caplog):
     assert "waiting for room" in caplog.text
 
 
-@pytest.mark.parametrize("refused", ["put", "merge"])
-def test_a_result_is_collected_when_its_worker_has_no_room_to_announce_it(name, monkeypatch, refused):
-    kind = muster.Queue if refused == "put" else muster.Map
-    real, has_room = getattr(kind, refused), threading.Event()
+def test_a_worker_that_has_no_room_for_an_outcome_says_so_and_keeps_it(name, monkeypatch):
+    def refuse_until_told(method):
+        def refusing(*arguments):
+            if night._board.refusals.get() < before + 2:
+                raise muster.DidNotHappenError(muster.Status.FULL, "there is no room")
+            return real(*arguments)
 
-    def refusing(*arguments, **keywords):
-        if not has_room.is_set():
-            raise muster.DidNotHappenError(muster.Status.FULL, "there is no room")
-        return real(*arguments, **keywords)
+        real = getattr(Line, method)
+        monkeypatch.setattr(Line, method, refusing)
 
-    with muster.Run(name, workers=0) as night, concurrent.futures.ThreadPoolExecutor() as pool:
-        future = night.executor.submit(pow, 2, 3)
-        monkeypatch.setattr(kind, refused, refusing)
-        context = SimpleNamespace(get_remaining_time_in_millis=lambda: 600_000)
-        worker = pool.submit(muster.worker.handler, {**night.event, "idle": 0.3}, context)
-        try:
-            assert future.result(30) == 8
-        finally:
-            has_room.set()
-        worker.result()
+    with muster.Run(name, workers=0) as night:
+        future, before = night.executor.submit(count, "made"), night._board.refusals.get()
+        refuse_until_told("finish_and_next")
+        refuse_until_told("finish")
+        in_thread(night.event)
+        assert future.result(30) == 1
 
 
 def test_a_run_outlasts_nodes_that_have_no_room_even_for_its_waits(name, monkeypatch):
@@ -173,13 +170,13 @@ def test_a_run_outlasts_nodes_that_have_no_room_even_for_its_waits(name, monkeyp
 
         monkeypatch.setattr(kind, method, refusing)
 
-    refuse_once(muster.Queue, "take")
-    refuse_once(muster.Queue, "receive")
+    refuse_once(Line, "collect")
+    refuse_once(Line, "next")
     with muster.Run(name, workers=0) as night:
         future = night.executor.submit(pow, 2, 3)
         in_thread(night.event)
         assert future.result() == 8
-    assert sorted(refused) == ["receive", "take"]
+    assert sorted(refused) == ["collect", "next"]
 
 
 def test_a_run_gives_up_on_room_that_does_not_come_or_could_not_help(night, monkeypatch):
@@ -229,12 +226,14 @@ def test_a_frozen_worker_and_a_killed_one_leave_one_result_each(name):
 
     with muster.Run(name, workers=2) as night:
         assert list(night.executor.map(once, [signal.SIGSTOP, signal.SIGKILL])) == [2, 2]
-        stored = night.client.map("run/states").all()
+        stored = reports_of(night.client)
         frozen = night.client.value("pid-SIGSTOP").get()
         os.kill(frozen, signal.SIGCONT)
         eventually(lambda: night.executor.submit(os.getpid).result() == frozen)
         assert night.client.counter("woke").get() == 1
-        assert all(night.client.map("run/states").get(key) == outcome for key, outcome in stored.items())
+        later = reports_of(night.client)
+        assert later[: len(stored)] == stored
+        assert not {1, 2} & {number for report in later[len(stored) :] for number in report[2::2]}
 
 
 def test_a_call_that_kills_its_workers_fails_alone(name):
@@ -244,7 +243,7 @@ def test_a_call_that_kills_its_workers_fails_alone(name):
 
     with muster.Run(name, workers=1) as night:
         assert "10 workers died during a call of" in str(night.executor.submit(deadly).exception())
-        assert night.executor.submit(count, "deaths").result() == progress.MAX_ATTEMPTS + 1
+        assert night.executor.submit(count, "deaths").result() == 11
 
 
 DRIVER = """
@@ -321,9 +320,17 @@ def test_a_platform_may_start_workers_late_or_twice_and_kill_them_at_a_time_limi
     assert {process.wait() for process in processes} == {0, -signal.SIGKILL}
 
 
+def as_if_it_took(seconds, night, *call):
+    with pytest.MonkeyPatch.context() as patched:
+        patched.setattr(shift, "whole_millis", lambda *_: seconds * 1000)
+        future = night.executor.submit(*call)
+        in_thread(night.event)
+        future.result(60)
+
+
 def test_a_worker_begins_no_call_that_it_cannot_finish(name):
     with muster.Run(name, workers=0) as night:
-        night.client.map("run/durations").set("count", 500.0)
+        as_if_it_took(500, night, count, "first")
         quick, slow = night.executor.submit(abs, -1), night.executor.submit(count, "slow")
         event = {**night.event, "idle": 0.3}
         assert muster.worker.handler(event, SimpleNamespace(get_remaining_time_in_millis=lambda: 600_000)) == {
@@ -333,29 +340,30 @@ def test_a_worker_begins_no_call_that_it_cannot_finish(name):
         assert not slow.running()
         assert muster.worker.handler({**event, "seconds": 600}) == {"calls": 1}
         assert slow.result() == 1
-        assert night.client.map("run/durations").get("abs") > 0
 
 
-def test_one_call_that_outlasted_its_worker_does_not_fail_the_next(name):
-    with muster.Run(name, workers=1, launch=lambda event: in_thread({**event, "seconds": 100})) as night:
-        night.client.map("run/durations").set("count", 500.0)
-        assert night.executor.submit(count, "quick").result() == 1
-        assert night.client.map("run/durations").get("count") < 500
+def test_one_call_that_outlasted_its_worker_holds_up_no_later_one(name):
+    with muster.Run(name, workers=0) as night:
+        as_if_it_took(500, night, count, "first")
+        futures = [night.executor.submit(count, "quick") for _ in range(2)]
+        assert muster.worker.handler({**night.event, "idle": 0.3, "seconds": 100}) == {"calls": 2}
+        assert [future.result() for future in futures] == [1, 2]
 
 
-def test_a_call_for_which_no_worker_has_time_fails(name):
-    def outlast_the_worker():
-        count("slow")
+@pytest.mark.parametrize(("seconds", "tries", "words"), [(100, 10, "10 workers died"), (2, 2, "time limit of its")])
+def test_a_call_that_outlasts_its_platforms_limit_fails_sooner_than_one_that_kills(name, seconds, tries, words):
+    def end_with_the_worker():
+        count("tries")
+        time.sleep(max(0, muster.worker.seconds_left() + 0.5) if seconds < 100 else 0)
         raise KeyboardInterrupt  # As a platform does at its time limit.
 
     def launch(event):
         with contextlib.suppress(KeyboardInterrupt):
-            in_thread({**event, "seconds": 100})
+            in_thread({**event, "seconds": seconds})
 
     with muster.Run(name, workers=1, launch=launch) as night:
-        night.client.map("run/durations").set(outlast_the_worker.__qualname__, 500.0)
-        assert f"{progress.MAX_ATTEMPTS} workers died" in str(night.executor.submit(outlast_the_worker).exception(200))
-        assert night.client.counter("slow").get() == progress.MAX_ATTEMPTS
+        assert words in str(night.executor.submit(end_with_the_worker).exception(200))
+        assert night.client.counter("tries").get() == tries
 
 
 def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):
@@ -384,7 +392,7 @@ def test_a_runs_own_calls_wait_for_a_cluster_that_is_away_until_their_client_is_
         deaf.bind(("127.0.0.1", 0))
         with muster.Client(f"127.0.0.1:{deaf.getsockname()[1]}", deadline=0.01) as client:
             calls = [
-                pool.submit(patiently, Board(client).finished(1).put, "key"),
+                pool.submit(patiently, Board(client).line.put, 1, 1, []),
                 pool.submit(Store(Board(client), None, 1).write, "digest", memoryview(bytes(LARGE_BYTES))),
             ]
             assert not concurrent.futures.wait(calls, timeout=0.5).done

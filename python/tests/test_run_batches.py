@@ -9,26 +9,26 @@ from concurrent.futures import ThreadPoolExecutor
 
 import cloudpickle
 import pytest
-from conftest import eventually
+from conftest import eventually, reports_of
 
 import muster
 import muster.worker
-from muster._run import backlog, progress
+from muster._run import shift
+from muster._run.line import Line
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
 
 @pytest.fixture
 def name(run, monkeypatch):
-    """However busy the machine is, calls count as quick, and workers wait for their driver."""
-    monkeypatch.setattr(backlog, "BATCH_SECONDS", 1000)
-    monkeypatch.setattr(progress, "_SECONDS_FOR_DRIVER", 60)
+    """However busy the machine is, calls count as quick."""
+    monkeypatch.setattr(shift, "BATCH_SECONDS", 1000)
     return uuid.uuid4().hex
 
 
 @pytest.fixture
 def patient_workers(monkeypatch):
-    monkeypatch.setattr(progress, "_LONGEST_BATCH_SECONDS", 600)
+    monkeypatch.setattr(shift, "LONGEST_BATCH_SECONDS", 600)
 
 
 @pytest.fixture
@@ -84,12 +84,8 @@ def workers(night, count=1):
 
 def as_one_batch(night, log, **steps):
     """Each keyword is a step's mark, and gives its other arguments."""
-    queue = night.client.queue(f"run/calls/{night._driver}")
-    before = queue.size()
-    with night.executor._ledger.lock:
-        night.executor.submit(int)  # Or the first step would go ahead by itself.
-        futures = [night.executor.submit(step, log, mark, **more) for mark, more in steps.items()]
-    eventually(lambda: queue.size() == before + 2)
+    futures = [night.executor.submit(step, log, mark, **more) for mark, more in steps.items()]
+    eventually(lambda: night._board.line.waiting(night._driver) == len(steps))
     return futures
 
 
@@ -99,13 +95,12 @@ def results(futures):
 
 @pytest.mark.usefixtures("patient_workers")
 def test_quick_calls_share_batches_and_slow_ones_do_not(night, monkeypatch):
-    states = night.client.map("run/states")
     with workers(night, 2):
         assert list(night.executor.map(abs, range(5000))) == list(range(5000))
-        assert (quick := states.size()) < 2500
-        monkeypatch.setattr(backlog, "BATCH_SECONDS", 0.02)
+        assert (quick := len(reports_of(night.client))) < 2500
+        monkeypatch.setattr(shift, "BATCH_SECONDS", 0.02)
         assert list(night.executor.map(time.sleep, [0.02] * 60)) == [None] * 60
-    assert states.size() == quick + 60
+    assert len(reports_of(night.client)) == quick + 60
 
 
 def test_a_long_call_holds_up_neither_the_results_before_it_nor_the_calls_behind_it(night, log):
@@ -135,6 +130,30 @@ def test_quick_calls_that_meet_through_the_client_never_fill_the_workers_with_wa
         assert list(night.executor.map(meet, range(200), timeout=60)) == [0] * 200
 
 
+@pytest.mark.usefixtures("patient_workers")
+def test_nor_do_quick_calls_that_meet_through_files(night, log, monkeypatch):
+    """Each of two workers gets a batch whose first call waits for its second. Going singly, the pairs would meet."""
+
+    def meet(number):
+        """The first calls wait for nothing, and are quick."""
+        step(log, f"({number})", waits_for=f"({number ^ 1})" if number >= 0 else "")
+
+    futures = [night.executor.submit(meet, -1)]
+    with workers(night):
+        results(futures)
+    futures = [night.executor.submit(meet, number) for number in range(2)]
+    eventually(lambda: night._board.line.waiting(night._driver) == 2)
+    with workers(night):
+        eventually(lambda: "(0)" in log.read_text())
+        futures += [night.executor.submit(meet, number) for number in range(2, 40)]
+        eventually(lambda: night._board.line.waiting(night._driver) == 38)
+        with workers(night):
+            eventually(lambda: "(2)" in log.read_text())
+            monkeypatch.setattr(shift, "LONGEST_BATCH_SECONDS", 0.06)
+            assert results(futures) == [None] * 40
+    assert sorted(log.read_text().split("(")[2:]) == sorted(f"{number})" for number in range(40))
+
+
 def test_more_workers_than_the_run_knows_of_all_get_calls(night):
     with workers(night, 20):
         futures = [night.executor.submit(lambda: muster.worker.client().barrier("all", 20).wait()) for _ in range(20)]
@@ -147,7 +166,7 @@ def test_a_call_is_cancelled_without_the_rest_of_its_batch(night, log):
     with workers(night):
         assert results([first, last]) == ["a", "c"]
     assert log.read_text() == "ac"
-    eventually(lambda: not night.executor._dispatch.postings)
+    eventually(lambda: not night.executor._dispatch.sent)
 
 
 @pytest.mark.usefixtures("patient_workers")
@@ -166,7 +185,7 @@ def test_after_a_death_a_batch_is_tried_singly_and_only_those_attempts_count(nig
     with workers(night):
         assert results([before, behind]) == ["a", "c"]
         assert "10 workers died" in str(deadly.exception(60))
-    assert log.read_text() == "ab" + "a" + "b" * progress.MAX_ATTEMPTS + "c"
+    assert log.read_text() == "ab" + "a" + "b" * 10 + "c"
 
 
 def test_a_death_after_a_report_repeats_only_the_call_that_was_under_way(night, log):
@@ -180,22 +199,22 @@ def test_a_death_after_a_report_repeats_only_the_call_that_was_under_way(night, 
 
 @pytest.mark.usefixtures("patient_workers")
 def test_a_worker_that_was_thought_dead_changes_no_outcome_of_its_batch(night, log, monkeypatch):
-    def receive(queue, **options):
-        deliveries.append(real(queue, **options))
-        return deliveries[-1]
+    def take_seat(line):
+        seats.append(real(line))
+        return seats[-1]
 
-    deliveries, real = [], muster.Queue.receive
-    monkeypatch.setattr(muster.Queue, "receive", receive)
+    seats, real = [], Line.take_seat
+    monkeypatch.setattr(Line, "take_seat", take_seat)
     futures = as_one_batch(night, log, a={}, b={"waits_for": "!"}, c={})
     with workers(night):
         eventually(lambda: "b" in log.read_text())
-        night.client.queue("run/calls/1").release(deliveries[-1].lease)
+        night._board.line.release(seats[-1])
         with workers(night, 2):
             assert results(futures[::2]) == ["a", "c"]
             step(log, "!")
             assert futures[1].result(60) == "b"
-            stored = night.client.map("run/states").all()
-    assert night.client.map("run/states").all() == stored
+            stored = reports_of(night.client)
+    assert reports_of(night.client) == stored
 
 
 @pytest.mark.parametrize("size", [200_000, 3_000_000])
@@ -213,14 +232,14 @@ def test_a_chunk_of_a_map_is_one_call(night):
             lambda n, m: (n + m, muster.worker.client().ready()), range(25), range(30), chunksize=10
         )
         assert [total for total, _ in calls] == list(range(0, 50, 2))
-    assert night.client.map("run/states").size() == 1 + 3
+    assert night._board.line.status()["submitted"] == 1 + 3
     with pytest.raises(ValueError, match="chunksize"):
         night.executor.map(abs, [1], chunksize=0)
 
 
 def test_a_shared_value_of_middling_size_is_not_copied_into_calls(night):
     future = night.executor.submit(len, night.share(bytes(100_000)))
-    assert len(cloudpickle.dumps(night.client.queue("run/calls/1").peek())) < 2000
+    assert len(future._call.order()) < 2000
     with workers(night):
         assert future.result(60) == 100_000
 
@@ -251,3 +270,29 @@ def test_threads_that_submit_and_cancel_at_once_lose_and_repeat_no_call(night, l
     with workers(night, 2), ThreadPoolExecutor(4) as pool:
         made = [mark.strip() for kept in pool.map(submit_and_cancel, range(4)) for mark in kept]
     assert sorted(log.read_text().split()) == sorted(made)
+
+
+def test_each_small_call_gets_its_function_as_it_was_and_as_its_own(night):
+    space = {"__name__": "__main__", "rate": 1}
+    exec("def charge(net, fee=0, *, tax=0):\n global rate\n seen = rate, fee, tax\n rate = None\n return seen", space)
+    charge, cell = space["charge"], 0
+    futures = [night.executor.submit(charge, 0), night.executor.submit(charge, 0)]
+    for change in (
+        "rate = 2",
+        "charge.__defaults__ = 3,",
+        "charge.__kwdefaults__['tax'] = 4",
+        "rate = [5]",
+        "rate += [6]",
+    ):
+        exec(change, space)
+        futures.append(night.executor.submit(charge, 0))
+
+    def enclosed():
+        return cell
+
+    for cell in 7, 8:  # noqa: B007
+        futures.append(night.executor.submit(enclosed))
+    with workers(night):
+        *charged, seven, eight = results(futures)
+    assert charged == [(1, 0, 0), (1, 0, 0), (2, 0, 0), (2, 3, 0), (2, 3, 4), ([5], 3, 4), ([5, 6], 3, 4)]
+    assert (seven, eight) == (7, 8)

@@ -205,7 +205,7 @@ def test_calls_leave_room_for_the_programs_own_objects(name, monkeypatch):
         client.value("own").set(bytes(15 << 20))
     with muster.Run(name, workers=0) as night:
         futures = [night.executor.submit(len, bytes(100_000)) for _ in range(40)]
-        assert night.client.queue("run/calls/1").size() * 100_000 < 1 << 20
+        assert night._board.line.waiting(1) * 100_000 < 1 << 20
         eventually(lambda: in_thread(night.event) and futures[-1].done())
         assert [future.result() for future in futures] == [100_000] * 40
 

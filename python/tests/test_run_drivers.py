@@ -425,7 +425,7 @@ import json, os, sys, threading, time, muster.worker
 from muster._run.serving import Worker
 
 def seconds_left(worker, real=Worker.seconds_left):
-    if not worker._calls_made:
+    if not worker.calls_made:
         worker._end = time.monotonic() + vars(worker).setdefault("allowed", real(worker))
     return real(worker)
 

@@ -45,6 +45,7 @@ _READS = {
     "queue": ["size", "peek"],
     "semaphore": ["available"],
     "checkpoint": ["load"],
+    "run:calls": ["reports", "waiting", "is-taken", "status", "look"],
 }
 _WAITS = {
     "value": ("await",),
@@ -54,7 +55,9 @@ _WAITS = {
     "semaphore": ("acquire",),
     "allreduce": ("reduce", "total", "allgather", "broadcast"),
     "tasks": ("await",),
+    "run:calls": ("acquire",),
 }
+_OWN_WAITS = {"tasks": ("claim", "finish"), "run:calls": ("collect", "next", "finish-next")}
 _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("value", "await"): "watch",
     ("latch", "await"): "watch",
@@ -87,6 +90,10 @@ _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("semaphore", "acquire"): "acquire",
     ("semaphore", "renew"): "renew",
     ("semaphore", "release"): "release",
+    ("run:calls", "let-go"): "bare lease",
+    ("run:calls", "acquire"): "acquire",
+    ("run:calls", "renew"): "renew",
+    ("run:calls", "release"): "release",
     **{(type_name, method): "read" for type_name, methods in _READS.items() for method in methods},
 }
 
@@ -117,4 +124,4 @@ def is_wait(type_name: str, method: str) -> bool:
 
 def may_wait(type_name: str, method: str) -> bool:
     """The same, or one that a client makes for itself."""
-    return is_wait(type_name, method) or (type_name == "tasks" and method in ("claim", "finish"))
+    return is_wait(type_name, method) or method in _OWN_WAITS.get(type_name, ())

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import pickle
 import sys
 import tempfile
 import time
@@ -11,16 +12,15 @@ import uuid
 from contextlib import suppress
 from functools import partial
 from importlib.machinery import ModuleSpec
-from typing import Any, NamedTuple
+from typing import Any, Callable, NamedTuple
 
-from .._errors import without_secrets
+from .._errors import DidNotHappenError, Status, without_secrets
 from .._run_token import without_signatures
-from .batches import Batch, Outcome, verdict_key
 from .board import Board, patiently, persistently
 from .cache import Cache
-from .cancelling import RunCancelled
 from .code import Code, Imports, current_folders
 from .data import Store
+from .messages import Order, Outcome, Setting, pack
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
 from .versions import ImportGuard, other_version_error
 
@@ -28,24 +28,35 @@ _LONGEST_TRACEBACK = 20_000
 #: Its key names only the release.
 _NO_CODE = Code({})
 
+#: Calls a function with its arguments and keywords.
+Runner = Callable[[Callable[..., Any], tuple[Any, ...], dict[str, Any]], Any]
+
+
+class Interruption(BaseException):
+    """Like KeyboardInterrupt, it passes a function's own handlers of errors."""
+
 
 class Made(NamedTuple):
-    """A call's result or exception, which is yet to be stored."""
+    outcome: Outcome
+    #: Its large parts, which are yet to be stored.
+    data: dict[str, memoryview]
 
-    pickle: Pickle
-    traceback: str | None
-    #: The modules that the worker had by then.
-    code: Code
+    def packed(self) -> bytes:
+        return pack(self.outcome)
 
 
 class Attempts:
     """One worker's attempts at one driver's calls."""
 
-    def __init__(self, board: Board, driver: int, is_local: bool, earlier: Attempts | None = None) -> None:
+    def __init__(
+        self, board: Board, driver: int, is_local: bool, has_first_folders: bool = True, earlier: Attempts | None = None
+    ) -> None:
+        """With `has_first_folders`, the process has the folders that its driver had when it opened the run."""
         self.driver = driver
         self._board = board
         self._is_local = is_local
-        self._first_folders = self._folders = current_folders()
+        self._folders = current_folders()
+        self._first_folders = self._folders if has_first_folders else None
         self._folder_was_gone = False
         self._classes = Classes()
         self._cache = Cache()
@@ -53,87 +64,101 @@ class Attempts:
         self._first_modules: set[str] = earlier._first_modules if earlier else set(sys.modules)
         #: The modules that it has refused to import. That may have left the packages that wanted them half imported.
         self._refused: dict[str, ModuleSpec] = earlier._refused if earlier else {}
-        self._drivers_codes: dict[str, Code] = {}
+        self._settings: dict[str, tuple[Setting, Code]] = {}
+        self._verdicts: dict[str, bool] = {}
         self._stored_codes: set[str] = set()
         #: A worker's code and a driver's, and the modules of which they have other versions.
         self._compared: tuple[Code | None, Code | None, list[str]] = None, None, []
         self._inputs = Store(board, None, driver)
 
-    def is_outdated_for(self, batch: Batch) -> bool:
+    def setting_of(self, order: Order) -> Setting:
+        if order.setting not in self._settings:
+            packed = patiently(self._board.codes(self.driver).get, order.setting)
+            if packed is None:
+                raise DidNotHappenError(Status.ABORTED, "the run has ended")
+            setting = Setting(*pickle.loads(packed))
+            self._settings[order.setting] = setting, Code.unpack(setting.code)
+        return self._settings[order.setting][0]
+
+    def is_outdated_for(self, order: Order) -> bool:
         """Whether earlier calls have left it with other versions of modules, which a new worker would be without."""
-        if names := self._other_versions(batch, self._imports.look()):
+        drivers = self._settings[order.setting][1]
+        if names := self._other_versions(drivers, self._imports.look()):
             return self._first_modules.isdisjoint(names)
-        return not all(map(self._drivers_code(batch).differs_from_file, self._refused.values()))
+        return not all(map(drivers.differs_from_file, self._refused.values()))
 
-    def make(self, batch: Batch, call: Parts) -> Made:
+    def make(self, order: Order, run: Runner) -> Made:
         """Nothing shows which of the imported modules a call has used, so all of them count."""
-        made = self._call(batch, call)
-        if names := self._other_versions(batch, made.code):
-            return self.fail(other_version_error(names[0], self._drivers_code(batch)))
-        return made
-
-    def judge(self, code: str) -> None:
-        """Tells the driver whether an earlier worker's code is what this worker would use."""
-        codes, key = self._board.codes(self.driver), verdict_key(code, self.driver)
-        if patiently(codes.get, key) is None and (packed := patiently(codes.get, code)):
-            patiently(codes.put_if_absent, key, Code.unpack(packed).is_on_workers_disk())
+        setting, drivers = self._settings[order.setting]
+        self._inputs = Store(self._board, setting.storage, self.driver)
+        try:
+            self._enter_folders((setting.are_first_folders and self._first_folders) or setting.folders)
+            if order.question and self._has_code(order.question):
+                return Made(Outcome(_NO_CODE.key, []), {})
+            result, code = self._call(order, drivers, run, setting.inline_bytes)
+            self._inputs.require_within_quota(result.data)
+        except (KeyboardInterrupt, Interruption):
+            raise
+        except BaseException as error:
+            result, code, failure = None, self._imports.look(), self.fail(error)
+        if names := self._other_versions(drivers, code):
+            return self.fail(other_version_error(names[0], drivers))
+        if result is None:
+            return failure
+        if code.key not in self._stored_codes:
+            self._board.asking_for_room(self._board.codes(self.driver).set, code.key, code.packed)
+            self._stored_codes.add(code.key)
+        digest = setting.digest_of_call(order.pickled)
+        return Made(Outcome(code.key, result.parts, None, digest, order.is_pure), result.data)
 
     def fail(self, error: BaseException) -> Made:
         text = "".join(traceback.format_exception(type(error), error, error.__traceback__))
         sendable = without_secrets(text)[-_LONGEST_TRACEBACK:].encode(errors="backslashreplace").decode()
-        return Made(self._pickle_failure(error), sendable, self._imports.look())
+        failure = self._pickle_failure(error)
+        return Made(Outcome(_NO_CODE.key, failure.parts, sendable), failure.data)
 
-    def store(self, batch: Batch, pickled: Parts, made: list[Made], state: Any, failure: str | None = None) -> Any:
-        """Makes this the batch's outcome, unless another worker's came first or none is wanted. Returns the state."""
-        data = made[-1].pickle.data if made else {}
-        self._inputs.require_within_quota(data)
-        for code in {each.code for each in made}:
-            if code.key not in self._stored_codes:
-                patiently(self._board.codes(self.driver).set, code.key, code.packed)
-                self._stored_codes.add(code.key)
-        return patiently(self._store, batch, pickled, failure, data, state)
+    @staticmethod
+    def refuse_release() -> Made:
+        """A driver of another release reads no further than the key."""
+        return Made(Outcome(_NO_CODE.key, []), {})
 
-    def outcome(self, batch: Batch, pickled: Parts, failure: str | None = None, attempt: str = "") -> list[Any]:
-        return list(Outcome(pickled, failure, self.driver, batch.folder, attempt, _NO_CODE.key))
+    def store(self, made: Made, report: Callable[[bytes], bool]) -> None:
+        """Writes an outcome's large data and reports it. `report` says whether it was the call's first."""
+        try:
+            patiently(self._store, made, report)
+        except Exception as error:
+            if getattr(error, "status", None) is Status.ABORTED:
+                raise
+            patiently(self._store, self.fail(error), report)
 
     def fetch(self, shared: Parts) -> Any:
         """For the call that is being made: a shared value that is not among its arguments, and is not cached."""
         return Loader(self._classes, self._inputs.read).load(shared)
 
-    def _other_versions(self, batch: Batch, own: Code) -> list[str]:
-        drivers = self._drivers_code(batch)
+    def _has_code(self, key: str) -> bool:
+        """Whether an earlier worker's code is what this worker would use."""
+        if key not in self._verdicts:
+            packed = patiently(self._board.codes(self.driver).get, key)
+            self._verdicts[key] = packed is not None and Code.unpack(packed).is_on_workers_disk()
+        return self._verdicts[key]
+
+    def _other_versions(self, drivers: Code, own: Code) -> list[str]:
         if self._compared[:2] != (own, drivers):
             self._compared = own, drivers, own.other_versions(drivers)
         return self._compared[2]
 
-    def _drivers_code(self, batch: Batch) -> Code:
-        if batch.code not in self._drivers_codes:
-            packed = patiently(self._board.codes(self.driver).get, batch.code)
-            if packed is None:  # The run has ended, so nobody wants the call.
-                return Code({})
-            self._drivers_codes[batch.code] = Code.unpack(packed)
-        return self._drivers_codes[batch.code]
-
-    def _call(self, batch: Batch, call: Parts) -> Made:
-        self._inputs = Store(self._board, batch.folder, self.driver)
+    def _call(self, order: Order, drivers: Code, run: Runner, inline_bytes: int) -> tuple[Pickle, Code]:
         read_shared = partial(self._cache.read, self._inputs.read)
-        loader = Loader(self._classes, self._inputs.read, read_shared, batch.tracking_ids)
-        drivers, began = self._drivers_code(batch), time.time()
+        loader, began = Loader(self._classes, self._inputs.read, read_shared, order.tracking_ids), time.time()
         try:
-            try:
-                self._enter_folders(batch.drivers_folders or self._first_folders)
-                with ImportGuard(drivers, self._refused):
-                    function, arguments, keywords = loader.load(call)
-                    self._imports.look(began)
-                    result = ResultPickler(self._classes).pickle(function(*arguments, **keywords))
-            finally:
-                code = self._imports.look(began)
-            loader.require_no_lost_writes()
-            return Made(result, None, code)
-        except (KeyboardInterrupt, RunCancelled):
-            raise
-        except BaseException as error:
-            return self.fail(error)
+            with ImportGuard(drivers, self._refused):
+                function, arguments, keywords = loader.load(order.pickled)
+                self._imports.look(began)
+                result = ResultPickler(self._classes).pickle(run(function, arguments, keywords), bytes, inline_bytes)
+        finally:
+            code = self._imports.look(began)
+        loader.require_no_lost_writes()
+        return result, code
 
     def _enter_folders(self, folders: list[bytes]) -> None:
         if self._is_local and folders and (folders != self._folders or self._folder_was_gone):
@@ -160,24 +185,26 @@ class Attempts:
         stand_in = RuntimeError(f"the call raised an exception that cannot be pickled or is too large: {text}")
         return ResultPickler(self._classes).pickle(stand_in, without_signatures)
 
-    def _store(self, batch: Batch, pickled: Parts, failure: str | None, data: dict[str, memoryview], state: Any) -> Any:
+    def _store(self, made: Made, report: Callable[[bytes], bool]) -> None:
         """Gives the data's room back if it is refused, since other workers may be waiting for just that."""
-        attempt = uuid.uuid4().hex[:16] if data else ""
-        store, states = Store(self._board, batch.folder, self.driver, attempt), self._board.states(self.driver)
-        outcome = self.outcome(batch, pickled, failure, attempt)
+        attempt = uuid.uuid4().hex[:16] if made.data else ""
+        outcome = made.outcome._replace(storage=self._inputs.folder, attempt=attempt)
+        store, tries = Store(self._board, outcome.storage, self.driver, attempt), 0
 
-        def free_unless_stored() -> None:
-            if data and patiently(states.get, batch.key) != outcome:
-                store.free(pickled)
+        def counted() -> bool:
+            nonlocal tries
+            tries += 1
+            return report(pack(outcome))
 
+        is_first = False
         try:
-            for digest, part in data.items():
+            for digest, part in made.data.items():
                 store.write(digest, part)
-            while not persistently(states.compare_and_set, batch.key, state, outcome):
-                if not isinstance(state := persistently(states.get, batch.key), int):
-                    free_unless_stored()
-                    return state
-        except Exception:
-            free_unless_stored()
+            is_first = persistently(counted)
+        except Exception as error:
+            if tries:
+                self._board.count_if_refusal(error)
             raise
-        return outcome
+        finally:
+            if not is_first and tries <= 1 and not isinstance(sys.exc_info()[1], (KeyboardInterrupt, Interruption)):
+                store.free(outcome.pickled)  # After an unknown outcome it stays until the run ends.

@@ -12,7 +12,8 @@ from typing import Any, Callable, TypeVar
 from .._client import Client
 from .._errors import DidNotHappenError, MusterError, Status
 from .._handle import Blocking
-from .._objects import Map, Queue, Semaphore, Value
+from .._objects import Map, Semaphore, Value
+from .line import Line
 
 T = TypeVar("T")
 
@@ -23,12 +24,19 @@ _DRIVERS_IN_GENERATION = 1_000_000
 _SECONDS_FOR_ROOM = 180.0
 _FIRST_PAUSE_SECONDS = 0.1
 _LONGEST_PAUSE_SECONDS = 2.0
+_HASTY_SECONDS = 1.0
 _SLOTS = 1 << 20
+
+GONE = (Status.NO_NAMESPACE, Status.DROPPED)
 
 
 def last_of_generation(driver: int) -> int:
     """Results are reused only by the drivers of one generation."""
     return (driver // _DRIVERS_IN_GENERATION + 1) * _DRIVERS_IN_GENERATION - 1
+
+
+def first_of_generation(driver: int) -> int:
+    return driver - driver % _DRIVERS_IN_GENERATION
 
 
 def follows_unfinished(driver: int) -> bool:
@@ -39,36 +47,24 @@ class Board:
     def __init__(self, client: Client) -> None:
         self.client = client
         client = self._patient = without_deadline(client)
+        self.line = Line(client, "run:calls", "run/calls")
+        #: For what must not wait for a cluster that is away.
+        self.hasty_line = Line(client.with_deadline(_HASTY_SECONDS), self.line.type, self.line.name)
         #: The number of the latest driver, which alone is served.
         self.drivers = client.counter("run/drivers")
         #: For the name of each piece of large data: its size, its folder, and the last driver that may need it.
         self.data = client.map("run/data")
         #: For each job's working data: the last driver that may need it, its folder if any, and the names of its maps.
         self.leftovers = client.map("run/leftovers")
-        #: The most seconds that a call has taken, by function.
-        self.durations = client.map("run/durations")
         #: The launches whose workers have yet to come.
         self.launches = client.map("run/launches")
         #: How many launched workers have come, however late.
         self.arrivals = client.counter("run/arrivals")
-        #: How often large data, or a step on the way to announcing a result, has been refused for lack of room.
+        #: How often a worker, or a writer of large data, has been refused for lack of room.
         self.refusals = client.counter("run/refusals")
 
-    def calls(self, driver: int) -> Queue[Blocking]:
-        return self._patient.queue(f"run/calls/{driver}")
-
-    def finished(self, driver: int) -> Queue[Blocking]:
-        return self._patient.queue(f"run/finished/{driver}")
-
-    def handed_back(self, driver: int) -> Map[Blocking]:
-        """The batches from which calls have been handed back, until the driver has put those first."""
-        return self._patient.map(f"run/handed-back/{driver}")
-
-    def states(self, driver: int) -> Map[Blocking]:
-        return self._of_generation("run/states", driver)
-
     def codes(self, driver: int) -> Map[Blocking]:
-        return self._of_generation("run/codes", driver)
+        return self.of_generation("run/codes", driver)
 
     def part(self, name: str, number: int) -> Value[Blocking]:
         return self._patient.value(f"run/data/{name}/{number}")
@@ -76,6 +72,12 @@ class Board:
     def require_latest(self, driver: int) -> None:
         if patiently(self.drivers.get) != driver:
             raise BrokenExecutor("another driver has opened the run")
+
+    @staticmethod
+    def reason_for(error: BaseException) -> BaseException:
+        """The line aborts the calls of a driver that has been succeeded."""
+        is_succeeded = isinstance(error, MusterError) and error.status is Status.ABORTED
+        return BrokenExecutor("another driver has opened the run") if is_succeeded else error
 
     def asking_for_room(self, repeatable: Callable[..., T], *arguments: Any) -> T:
         """As `patiently`, and tells the driver of each refusal, since a result that it can free may have the room."""
@@ -93,12 +95,10 @@ class Board:
         if getattr(error, "status", None) is Status.FULL:
             persistently(self.refusals.add)
 
-    def clear_before(self, driver: int, previous: int) -> None:
+    def clear_before(self, driver: int) -> None:
         """Deletes nothing that this driver or a later one needs, so it does no harm however late it comes."""
         ended = driver - _DRIVERS_IN_GENERATION
-        results = (self.states(ended), self.codes(ended)) if ended >= 0 else ()
-        previous_drivers = self.calls(previous), self.finished(previous), self.handed_back(previous)
-        for handle in (*previous_drivers, self.durations, self.launches, *results):
+        for handle in (self.launches, *([self.codes(ended)] if ended >= 0 else [])):
             patiently(handle.delete)
 
     def places(self, workers: int) -> Semaphore[Blocking]:
@@ -109,7 +109,7 @@ class Board:
         """For fleets, which import nothing of runs."""
         return patiently(repeatable, *arguments)
 
-    def _of_generation(self, name: str, driver: int) -> Map[Blocking]:
+    def of_generation(self, name: str, driver: int) -> Map[Blocking]:
         generation = driver // _DRIVERS_IN_GENERATION
         return self._patient.map(f"{name}/{generation}" if generation else name)
 

@@ -8,11 +8,11 @@ from concurrent.futures import Future
 from typing import Any, NamedTuple
 
 from .data import Inputs
-from .intake import Load
-from .pickling import Parts, Pickle
+from .messages import Order, pack
+from .pickling import Pickle
 
-_BYTES_PER_BATCH = 800
-_BYTES_PER_CALL = 100
+#: About what the cluster counts for a call beside its pickle.
+_BYTES_PER_CALL = 300
 
 
 class Ending(NamedTuple):
@@ -20,64 +20,41 @@ class Ending(NamedTuple):
     failure: BaseException | None = None
 
 
-class Kind(NamedTuple):
-    """What the calls of a batch have in common."""
-
-    function: str
-    #: Tells namesakes apart, such as lambdas.
-    line: int
-    key_prefix: str
-    code: str
-    drivers_folders: list[bytes]
-    tracking_ids: dict[str, str]
-    #: What a worker must be asked before the call gets an earlier driver's result, or is made.
-    question: str = ""
-
-
 class Call:
-    """The ledger's lock guards `posting`, `is_decided` and `held`."""
+    """The ledger's lock guards `number`, `is_decided`, `is_cancelled` and `held`."""
 
-    #: Its place in the order of submission.
+    #: Its place in the cluster's line, or 0 while it is not there.
     number = 0
-    #: None while it waits in the driver.
-    posting: Posting | None = None
-    is_decided = False
-    #: Whether a worker has died with it in a batch. It then counts as begun, and travels alone.
-    was_lost = False
+    is_decided = is_cancelled = False
+    #: Only needed if an earlier driver has left results.
+    digest = ""
+    #: As in its `Order`.
+    question = ""
 
-    def __init__(self, kind: Kind, digest: str, made: Pickle) -> None:
-        self.kind = kind
-        self.digest = digest
-        self.pickled: Parts = made.parts
-        self.inline_bytes = made.inline_bytes
+    def __init__(self, function: str, is_pure: bool, setting: str, made: Pickle) -> None:
+        #: Its name, a colon, and the line that tells it from namesakes such as lambdas.
+        self.function = function
+        self._order = setting, made.parts, made.tracking_ids, is_pure
+        self.setting = setting
+        self.own_bytes = made.inline_bytes + _BYTES_PER_CALL
         #: Its large arguments, until they are stored.
         self.data = made.data
         #: The room that they take in the cluster, by their digests.
-        self.sizes = {digest: len(view) for digest, view in made.data.items()}
+        self.sizes = {digest: len(view) for digest, view in made.data.items()} if made.data else {}
         #: The digests of the data that it holds.
         self.held = [*made.data, *made.needs]
 
+    @property
+    def name(self) -> str:
+        return self.function.rpartition(":")[0]
 
-class Posting:
-    """A batch, from when it is let into the cluster until a worker is done with its item."""
+    def order(self) -> bytes:
+        return pack(Order(*self._order, self.question))
 
-    #: Whether workers may have it.
-    is_posted = False
-    #: Whether an attempt to take it back has failed.
-    is_taken = False
-    #: How many of its calls have had their answers.
-    answered = 0
-
-    def __init__(self, key: str, calls: list[Call]) -> None:
-        self.key = key
-        self.kind = calls[0].kind
-        #: Without those that have gone back to the backlog. All have, if it has been taken back.
-        self.calls = calls
-
-    def load(self) -> Load:
-        own = _BYTES_PER_BATCH + sum(call.inline_bytes + _BYTES_PER_CALL for call in self.calls)
-        own += sum(map(len, [*self.kind.drivers_folders, *self.kind.tracking_ids, *self.kind.tracking_ids.values()]))
-        return Load(own, self.calls[0].sizes)
+    def drop_arguments(self) -> list[str]:
+        """A future outlives its call, and must not keep them. Returns the digests that it held."""
+        held, self.held, self.data, self._order = self.held, [], {}, ("", [], {}, False)
+        return held
 
 
 class Ledger:
@@ -86,13 +63,12 @@ class Ledger:
         self.futures: dict[Call, Future[Any]] = {}
         self._emptied = threading.Condition(self.lock)
         self._inputs = inputs
-        self._count = 0
 
     def enter(self, call: Call, future: Future[Any]) -> None:
-        with self.lock:
-            self._count = call.number = self._count + 1
+        """The caller holds the lock."""
+        if call.held:
             self._inputs.hold(call.held)
-            self.futures[call] = future
+        self.futures[call] = future
 
     def decide(self, call: Call) -> bool:
         """Says whether the caller is the one to end the future."""
@@ -100,31 +76,43 @@ class Ledger:
             was_decided, call.is_decided = call.is_decided, True
             return not was_decided
 
-    def announce(self, call: Call, ending: Ending) -> None:
-        future = self.futures.get(call)
-        if future is not None and not future.done():
-            future.set_result(ending.value) if ending.failure is None else future.set_exception(ending.failure)
-        self.forget(call)
+    def announce(self, endings: list[tuple[Call, Ending]]) -> None:
+        for call, (value, failure) in endings:
+            future = self.futures.get(call)
+            if future is not None and not future.done():
+                future.set_result(value) if failure is None else future.set_exception(failure)
+        self._forget(call for call, _ in endings)
 
     def settle(self, call: Call, ending: Ending) -> None:
         if self.decide(call):
-            self.announce(call, ending)
+            self.announce([(call, ending)])
 
-    def forget(self, call: Call) -> None:
+    def decide_to_cancel(self, call: Call) -> bool:
+        """For a call that no worker can take any more. Says whether it is cancelled, be it by another thread."""
         with self.lock:
-            self.futures.pop(call, None)
-            if not self.futures:
-                self._emptied.notify_all()
+            call.is_cancelled |= self.decide(call)
+            return call.is_cancelled
+
+    def announce_cancelling(self, call: Call) -> None:
+        if (future := self.futures.get(call)) is not None:
+            Future.cancel(future)
+            with self.lock:
+                if call in self.futures:
+                    future.set_running_or_notify_cancel()
+                    self._forget([call])
 
     def free(self, calls: Iterable[Call]) -> None:
-        """Gives up their arguments. A future outlives its call, and must not keep those."""
-        held: list[str] = []
         with self.lock:
-            for call in calls:
-                held += call.held
-                call.held, call.pickled, call.data = [], [], {}
+            held = [digest for call in calls for digest in call.drop_arguments()]
         self._inputs.release(held)
 
     def wait_until_empty(self) -> None:
         with self.lock:
             self._emptied.wait_for(lambda: not self.futures)
+
+    def _forget(self, calls: Iterable[Call]) -> None:
+        with self.lock:
+            for call in calls:
+                self.futures.pop(call, None)
+            if not self.futures:
+                self._emptied.notify_all()

@@ -1,117 +1,116 @@
-"""Turns what workers have stored into the endings of futures."""
+"""Turns the cluster's reports into the endings of futures."""
 
 from __future__ import annotations
 
 import time
+from concurrent.futures import BrokenExecutor
 from typing import Any, Callable
 
 from .._errors import MusterError, Status
 from .._release import RELEASE
-from .batches import Outcome
-from .board import Board, patiently
-from .calls import Call, Ending, Ledger, Posting
+from .board import Board
+from .calls import Call, Ending, Ledger
 from .dispatch import Dispatch
-from .pickling import size_of
-from .pipelining import together
+from .inheritance import Inheritance
+from .messages import Outcome, unpack
 from .results import Kept, Results
-from .versions import other_release_error, release_of
+from .versions import other_release_error, overdue_error
 
 _LOOK_EVERY_SECONDS = 1
-_NOTICES_AT_ONCE = 256
 
 
 class Collector:
-    """A worker's notice is a batch's key, or a list of that and its state. It may be lost, late or repeated."""
-
     def __init__(
         self,
         board: Board,
         driver: int,
+        call_limit: float,
         ledger: Ledger,
         dispatch: Dispatch,
         results: Results,
-        inherits: Callable[[Call], bool],
+        inheritance: Inheritance,
+        when_idle: Callable[[], object],
     ) -> None:
         self._board = board
         self._driver = driver
-        self._states = board.states(driver)
-        self._finished = board.finished(driver)
+        self._call_limit = call_limit
         self._ledger = ledger
         self._dispatch = dispatch
         self._results = results
-        self._inherits = inherits
-        self._refusals_seen = 0
+        self._inheritance = inheritance
+        self._when_idle = when_idle
 
     def collect_some(self) -> None:
-        for notice in self._notices():
-            key, state = notice if isinstance(notice, list) else (notice, None)
-            posting = self._dispatch.postings.get(key)
-            if posting is not None and posting.is_posted:
-                self._look_at(posting, state or patiently(self._states.get, key))
+        reports = self._next_reports()
+        for report in reports:
+            self._deliver(report)
         self._results.free_oldest()
+        if not reports:
+            self._when_idle()
 
-    def _notices(self) -> list[Any]:
-        keys = []
+    def _next_reports(self) -> list[Any]:
         try:
-            if notices := self._take_notices():
-                return notices
-            keys = self._unannounced()
+            return self._board.line.collect(self._driver, self._results.collected, _LOOK_EVERY_SECONDS)
         except MusterError as error:
-            if error.status is Status.FULL:  # There is no room even to wait, but reads need none.
-                time.sleep(_LOOK_EVERY_SECONDS)
-            elif error.status not in (Status.NO_ANSWER, Status.EXPIRED, Status.DELETED):
+            if error.status is Status.FULL:  # There is no room even to wait.
+                self._results.free([])
+                time.sleep(_LOOK_EVERY_SECONDS / 10)
+            elif error.status not in (Status.NO_ANSWER, Status.EXPIRED):
                 raise
-            keys = list(self._dispatch.postings)
-        self._board.require_latest(self._driver)
-        return keys
-
-    def _take_notices(self) -> list[Any]:
-        waiting = min(self._finished.size(), _NOTICES_AT_ONCE) if len(self._dispatch.postings) > 1 else 0
-        notices = [notice for notice in together(self._finished, "poll", [()] * waiting) if notice is not None]
-        for notice in notices:
-            if isinstance(notice, Exception):
-                raise notice
-        return notices or list(filter(None, [self._finished.take(limit=_LOOK_EVERY_SECONDS)]))
-
-    def _unannounced(self) -> list[str]:
-        """A result may take the room that its notice needs. Reading every state is too slow to do unasked."""
-        refusals = patiently(self._board.refusals.get)
-        if refusals == self._refusals_seen:
             return []
-        self._refusals_seen = refusals
-        return [key for key in list(self._dispatch.postings) if isinstance(patiently(self._states.get, key), list)]
 
-    def _look_at(self, posting: Posting, state: Any) -> None:
-        if isinstance(state, list):
-            self._deliver(posting, Outcome(*state))
-        elif state is None:
-            if posting.calls:  # It is just being taken back, unless a successor has removed it.
-                self._board.require_latest(self._driver)
-                self._dispatch.put_back(self._dispatch.detach(posting))
-            self._dispatch.retire(posting)
-
-    def _deliver(self, posting: Posting, outcome: Outcome) -> None:
+    def _deliver(self, report: list[Any]) -> None:
         """Room is given back before a future ends, so that its program finds it free."""
-        report = outcome.report()
-        if report is None:
-            endings = [Ending(failure=other_release_error(release_of(outcome.code), RELEASE)) for _ in posting.calls]
-        elif posting.kind.question:
-            self._dispatch.put_back([call for call in self._dispatch.detach(posting) if not self._inherits(call)])
-            endings = []
-        else:
-            self._dispatch.follow(posting, report, size_of(outcome.pickled))
-            endings = [self._results.load(outcome, answer) for answer in report.answers[posting.answered :]]
-        calls = posting.calls[posting.answered : posting.answered + len(endings)]
-        has_data = len(outcome.pickled) > 1 or any(call.held for call in calls)
-        if has_data and any(ending.failure is not None for ending in endings):
+        kept, calls, endings = Kept(report), [], []
+        for number, packed in zip(report[2::2], report[3::2]):
+            outcome = self._read(packed, kept)
+            if (call := self._dispatch.sent.get(number)) is not None:
+                calls.append(call)
+                endings.append(self._ending_of(call, outcome))
+        if kept.stored and any(ending and ending.failure is not None for ending in endings):
             self._board.require_latest(self._driver)  # Or it may have failed for the data that a successor cleared.
-        posting.answered += len(endings)
-        own = [(call, ending) for call, ending in zip(calls, endings) if self._ledger.decide(call)]
+        self._results.collected = kept.serial
+        self._dispatch.retire(calls)
+        with self._ledger.lock:
+            own = [(call, ending) for call, ending in zip(calls, endings) if ending and self._ledger.decide(call)]
         try:
-            self._ledger.free(calls)
-            if report is None or report.is_last:
-                self._dispatch.retire(posting)
-                self._results.keep(Kept.of(posting.key, outcome))
+            self._ledger.free(call for call in calls if call.is_decided)
+            self._results.keep(kept)
         finally:
-            for call, ending in own:
-                self._ledger.announce(call, ending)
+            self._ledger.announce(own)
+        for call in calls:
+            if not call.is_decided:
+                self._dispatch.send_again(call)
+
+    def _read(self, packed: bytes | str, kept: Kept) -> Outcome | str | Exception:
+        if isinstance(packed, str):
+            return packed
+        if isinstance(fields := unpack(packed), str):
+            return other_release_error(fields, RELEASE)
+        outcome = Outcome(*fields)
+        kept.add(outcome)
+        return outcome
+
+    def _ending_of(self, call: Call, outcome: Outcome | str | Exception) -> Ending | None:
+        """None if the call has been cancelled, or must be sent again."""
+        if isinstance(outcome, Outcome) and not outcome.pickled:
+            return self._inheritance.ending_for(call, verdict=True)
+        if call.question:
+            self._inheritance.refuse_for(call, verdict=False if isinstance(outcome, Outcome) else None)
+        if isinstance(outcome, Outcome):
+            return self._results.load(self._driver, outcome)
+        if outcome != "cancelled":
+            return Ending(failure=self._error_for(outcome, call) if isinstance(outcome, str) else outcome)
+        if self._ledger.decide_to_cancel(call):  # Its caller may never have heard the answer.
+            self._dispatch.freeing.run(self._ledger.announce_cancelling, call)
+        return None
+
+    def _error_for(self, verdict: str, call: Call) -> Exception:
+        if verdict == "overdue":
+            return overdue_error(self._call_limit)
+        if verdict == "outlasted":
+            return BrokenExecutor(
+                f"a call of {call.name} outlasted the time limit of its worker's platform twice: "
+                "raise that limit, or split the call"
+            )
+        return BrokenExecutor(f"10 workers died during a call of {call.name}, or were paused or cut off")

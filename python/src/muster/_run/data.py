@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any, Callable
 
 from .._errors import DidNotHappenError, Status
@@ -84,12 +84,9 @@ class Store:
 
 def clear_before(board: Board, driver: int) -> None:
     """Deletes the data that neither this driver nor a later one can need."""
-    after = None
-    while entries := patiently(board.data.page, after, 1000)[0]:
-        for name, (size, folder, last_reader) in entries.items():
-            if last_reader < driver:
-                _delete(board, name, size, folder)
-            after = name
+    for name, (size, folder, last_reader) in _listed(board):
+        if last_reader < driver:
+            _delete(board, name, size, folder)
     for job, (last_reader, folder, maps) in patiently(board.leftovers.all).items():
         if last_reader < driver:
             if folder:
@@ -97,6 +94,21 @@ def clear_before(board: Board, driver: int) -> None:
             for name in maps:
                 patiently(without_deadline(board.client).map(name).delete)
             patiently(board.leftovers.remove, job)
+
+
+def clear_results_but(board: Board, driver: int, kept_attempts: Container[str]) -> None:
+    """Deletes the data of earlier drivers' other results, such as those whose workers died before they reported."""
+    for name, (size, folder, _) in _listed(board):
+        _, writer, attempt = [*name.split("-"), "", ""][:3]
+        if attempt and attempt not in kept_attempts and int(writer) < driver:
+            _delete(board, name, size, folder)
+
+
+def _listed(board: Board) -> Iterator[tuple[str, Any]]:
+    after = None
+    while entries := patiently(board.data.page, after, 1000)[0]:
+        yield from entries.items()
+        after = list(entries)[-1]
 
 
 def _delete_files(delete: Callable[..., None], *place: str) -> None:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import concurrent.futures
-import pickle
 import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -16,16 +15,19 @@ from typing import Any, Callable, TypeVar
 
 from .._errors import MusterError
 from .board import Board, follows_unfinished
-from .calls import Call, Ending, Kind, Ledger
-from .code import Imports, current_folders
+from .calls import Call, Ending, Ledger
+from .code import Code, Imports, current_folders
 from .collector import Collector
 from .data import Inputs
 from .dispatch import Dispatch
 from .inheritance import Inheritance
 from .intake import Intake
-from .pickling import Access, CallPickler, Classes, Pickle, digest_of
+from .messages import Setting
+from .pickling import Access, CallPickler, Classes, Pickle
+from .plain_calls import PlainCalls
+from .previous_release import PreviousRelease
 from .results import Results
-from .reuse import Reuse, key_prefix_for
+from .reuse import PureFunction, Reuse
 from .threads import Threads
 
 T = TypeVar("T")
@@ -38,12 +40,13 @@ class RemoteFuture(Future[T]):
         self._call = call
 
     def cancel(self) -> bool:
-        if not self.done() and self._executor._withdraw(self._call) and super().cancel():
-            self.set_running_or_notify_cancel()
+        if not self.done() and self._executor._dispatch.withdraw(self._call):
+            self._executor._inheritance.refuse_for(self._call)
+            self._executor._ledger.announce_cancelling(self._call)
         return self.cancelled()
 
     def running(self) -> bool:
-        return not self.done() and (self._call.was_lost or self._executor._dispatch.is_taken(self._call.posting))
+        return not self.done() and self._executor._dispatch.is_taken(self._call)
 
     def add_done_callback(self, fn: Callable[[Future[T]], object]) -> None:
         """A callback may wait for another future, so it must not hold up the thread that collects results."""
@@ -65,15 +68,19 @@ class Executor(concurrent.futures.Executor):
     """A call is run again if its worker dies, and the first outcome that is stored is its only one."""
 
     def __init__(
-        self, board: Board, inputs: Inputs, driver: int, workers: int, has_local_workers: bool, reuse: bool
+        self, board: Board, inputs: Inputs, driver: int, collected: int, workers: int, setting: Setting, reuse: bool
     ) -> None:
-        self._has_local_workers = has_local_workers
+        """The setting's code and folders are filled in for each call."""
         self._board = board
         self._inputs = inputs
         self._driver = driver
         self._classes = Classes()
+        self._plain_calls = PlainCalls()
         self._imports = Imports(with_installed=False)
-        self._first_folders = current_folders()
+        self._first_setting = setting
+        #: The code, folders, setting and key of the last call. Threads replace all of it at once.
+        self._latest: tuple[Code | None, list[bytes], Setting, str] = None, [], setting, ""
+        self._previous_release = None if setting.has_local_workers and workers else PreviousRelease(board, driver)
         self._callbacks = Threads("muster-callbacks")
         self._equal_works: Counter[str] = Counter()
         self._refusal: BaseException | None = None
@@ -81,16 +88,21 @@ class Executor(concurrent.futures.Executor):
         self._ledger = Ledger(inputs)
         self._reuse = Reuse(reuse)
         intake = Intake(board, inputs, lambda: results.kept_bytes)
-        results: Results = Results(board, driver, self._classes, intake.room)
+        results: Results = Results(board, driver, collected, self._classes, intake.room)
         self._inheritance = Inheritance(board, driver, self._imports, self._reuse, results)
         if follows_unfinished(driver):
             self._inheritance.take_over()
         self._dispatch = Dispatch(board, driver, workers, self._ledger, inputs, intake, self._break)
-        self._collector = Collector(board, driver, self._ledger, self._dispatch, results, self._inherits)
+        self._collector = Collector(
+            board, driver, setting.call_limit, self._ledger, self._dispatch, results, self._inheritance, self._look_up
+        )
+        if self._previous_release is not None:
+            self._dispatch.freeing.run(self._await_previous_release, self._previous_release)
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
 
     def submit(self, function: Callable[..., T], /, *arguments: Any, **keywords: Any) -> Future[T]:
-        return self._submit(function, self._pickle((function, arguments, keywords)))
+        made = self._plain_calls.pickle(function, arguments, keywords, self._first_setting.inline_bytes)
+        return self._submit(function, made or self._pickle((function, arguments, keywords)))
 
     def map(self, fn: Callable[..., T], *iterables: Iterable[Any], chunksize: int = 1, **options: Any) -> Iterator[T]:
         """As in a `ProcessPoolExecutor`, each chunk of `chunksize` items is one call."""
@@ -115,7 +127,7 @@ class Executor(concurrent.futures.Executor):
 
     def _pickle(self, call: tuple[Any, ...], access_by_size: Callable[[int], Access] | None = None) -> Pickle:
         self._require_open()
-        return CallPickler(self._classes, access_by_size).pickle(call)
+        return CallPickler(self._classes, access_by_size).pickle(call, bytes, self._first_setting.inline_bytes)
 
     def _submit(self, function: Callable[..., Any], made: Pickle) -> Future[Any]:
         call = self._call_of(function, made)
@@ -124,7 +136,7 @@ class Executor(concurrent.futures.Executor):
             self._require_open()
             self._ledger.enter(call, future)
         try:
-            if not self._inherits(call):
+            if not (call.digest and self._inherits(call)):
                 self._dispatch.add(call)
         except BaseException as error:
             self._dispatch.fail(call, error)
@@ -132,13 +144,23 @@ class Executor(concurrent.futures.Executor):
         return future
 
     def _call_of(self, function: Callable[..., Any], made: Pickle) -> Call:
-        self._inputs.store.require_within_quota(made.data)
-        code, folders = self._imports.look(), current_folders()
-        self._dispatch.codes.setdefault(code.key, code)
-        name, line, prefix = _identity_of(function)
-        kind = Kind(name, line, prefix, code.key, [] if folders == self._first_folders else folders, made.tracking_ids)
-        calls_folder = folders[:1] if self._has_local_workers else []
-        return Call(kind, digest_of(pickle.dumps([*made.parts, *calls_folder])), made)
+        if made.data:
+            self._inputs.store.require_within_quota(made.data)
+        setting, key = self._present_setting()
+        call = Call(*_identity_of(function), key, made)
+        if self._inheritance.by_digest:
+            call.digest = setting.digest_of_call(made.parts)
+        return call
+
+    def _present_setting(self) -> tuple[Setting, str]:
+        code, folders, latest = self._imports.look(), current_folders(), self._latest
+        if code is not latest[0] or folders is not latest[1]:
+            are_first = folders == self._first_setting.folders
+            setting = self._first_setting._replace(code=code.packed, folders=folders, are_first_folders=are_first)
+            key, packed = setting.packed()
+            self._dispatch.settings.setdefault(key, packed)
+            latest = self._latest = code, folders, setting, key
+        return latest[2], latest[3]
 
     def _inherits(self, call: Call) -> bool:
         """Says whether an earlier driver's result has ended the call."""
@@ -147,13 +169,6 @@ class Executor(concurrent.futures.Executor):
             self._ledger.free([call])
             self._ledger.settle(call, ending)
         return ending is not None
-
-    def _withdraw(self, call: Call) -> bool:
-        is_withdrawn = self._dispatch.withdraw(call)
-        if is_withdrawn:
-            self._ledger.forget(call)
-            self._inheritance.refuse_for(call)
-        return is_withdrawn
 
     def _release_soon(self, digests: list[str]) -> None:
         def release() -> None:
@@ -190,9 +205,19 @@ class Executor(concurrent.futures.Executor):
         self._reuse.report()
 
     def _break(self, error: BaseException) -> None:
-        broken = BrokenExecutor(f"the run cannot go on: {error}")
+        broken = BrokenExecutor(f"the run cannot go on: {self._board.reason_for(error)}")
         broken.__cause__ = error
         self._end(broken)
+
+    def _await_previous_release(self, previous: PreviousRelease) -> None:
+        with suppress(MusterError):  # The run is over or full.
+            previous.await_worker()
+
+    def _look_up(self) -> None:
+        """For when no call has ended for a while. Release 0.6.0 leaves no trace in the line."""
+        self._require_latest()
+        if self._previous_release is not None:
+            self._previous_release.require_no_worker()
 
     def _collect(self) -> None:
         try:
@@ -202,13 +227,13 @@ class Executor(concurrent.futures.Executor):
             self._break(error)
 
 
-def _identity_of(function: Callable[..., Any]) -> tuple[str, int, str]:
-    """Its name, the line that tells it from its namesakes, and the prefix of its batches' keys."""
+def _identity_of(function: Callable[..., Any], suffix: str = "") -> tuple[str, bool]:
+    """Its name and line, and whether it is pure."""
     while isinstance(function, partial):
         function = function.func
     if isinstance(function, _OnChunk):
-        name, line, prefix = _identity_of(function.function)
-        return f"{name} in chunks", line, prefix
+        return _identity_of(function.function, " in chunks")
     name = str(getattr(function, "__qualname__", type(function).__qualname__))[:200]
     line = function.__code__.co_firstlineno if isinstance(function, FunctionType) else 0
-    return name, line, key_prefix_for(function)
+    name = name if name.isascii() else name.encode(errors="backslashreplace").decode()[:200]
+    return f"{name}{suffix}:{line}", isinstance(function, PureFunction)

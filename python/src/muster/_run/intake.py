@@ -1,4 +1,4 @@
-"""Lets batches into the cluster only while they leave room to be made."""
+"""Lets calls into the cluster only while they leave room to be made."""
 
 from __future__ import annotations
 
@@ -6,9 +6,10 @@ import logging
 import math
 import time
 from collections import Counter
-from typing import Callable, NamedTuple
+from typing import Callable
 
 from .board import Board, patiently, quota_of, usage_of
+from .calls import Call
 from .data import Inputs
 
 _QUEUED_BYTES = 32 << 20
@@ -23,14 +24,6 @@ _REFUSAL_LIFE_SECONDS = 60.0
 _LEAST_ROOM_IN_CLUSTER = 16 << 20
 
 
-class Load(NamedTuple):
-    """The bytes that a batch takes in the cluster."""
-
-    own: int
-    #: By digest, since other calls may have the same.
-    arguments: dict[str, int]
-
-
 class Intake:
     """The ledger's lock guards `admit` and `leave`. The other methods call the cluster, and must not hold it."""
 
@@ -38,7 +31,7 @@ class Intake:
         self._board = board
         self._inputs = inputs
         self._kept_bytes = kept_bytes
-        self._admitted: dict[str, Load] = {}
+        self._admitted: set[Call] = set()
         self._users: Counter[str] = Counter()
         self._own_bytes = self._argument_bytes = self._others_bytes = 0
         self._moved_at = time.monotonic()
@@ -69,28 +62,34 @@ class Intake:
             logging.getLogger("muster").warning("The quota has room for only %d calls at once", len(self._admitted))
         return self.room() * (_SHARE_WHEN_STALLED if stalled_for > _STALLED_SECONDS else _SHARE_TO_KEEP_WORKERS_BUSY)
 
-    def admit(self, key: str, load: Load, limit: float) -> bool:
+    def admit(self, call: Call, limit: float) -> bool:
         """Arguments that it has in common with admitted calls count as shared, so that they hold none of them up."""
-        added = sum(-size if digest in self._users else size for digest, size in load.arguments.items())
+        sizes, users = call.sizes, self._users
+        added = sum(-size if digest in users else size for digest, size in sizes.items()) if sizes else 0
         if not self._admitted:
             self._moved_at = time.monotonic()
-        elif self._own_bytes + self._argument_bytes + load.own + added > limit:
+        elif self._own_bytes + self._argument_bytes + call.own_bytes + added > limit:
             return False
-        self._admitted[key] = load
-        self._own_bytes += load.own
-        self._argument_bytes += sum(size for digest, size in load.arguments.items() if digest not in self._users)
-        self._users.update(load.arguments.keys())
+        self._admitted.add(call)
+        self._own_bytes += call.own_bytes
+        if sizes:
+            self._argument_bytes += sum(size for digest, size in sizes.items() if digest not in users)
+            users.update(sizes.keys())
         return True
 
-    def leave(self, key: str) -> None:
-        load = self._admitted.pop(key, Load(0, {}))
-        self._own_bytes -= load.own
-        for digest, size in load.arguments.items():
-            self._users[digest] -= 1
-            if not self._users[digest]:
-                del self._users[digest]
-                self._argument_bytes -= size
-        self._moved_at = time.monotonic()
+    def has(self, call: Call) -> bool:
+        return call in self._admitted
+
+    def leave(self, call: Call) -> None:
+        if call in self._admitted:
+            self._admitted.remove(call)
+            self._own_bytes -= call.own_bytes
+            for digest, size in call.sizes.items():
+                self._users[digest] -= 1
+                if not self._users[digest]:
+                    del self._users[digest]
+                    self._argument_bytes -= size
+            self._moved_at = time.monotonic()
 
     def _taken_bytes(self) -> int:
         return self._own_bytes + self._argument_bytes + self._kept_bytes()

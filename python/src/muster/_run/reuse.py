@@ -6,15 +6,9 @@ import logging
 import threading
 from collections import Counter
 
-_PURE_PREFIX = "pure/"
-
 
 class PureFunction:
     """Its result depends only on its pickle, or it checks whatever else it reads. So any driver may reuse that."""
-
-
-def key_prefix_for(function: object) -> str:
-    return _PURE_PREFIX if isinstance(function, PureFunction) else ""
 
 
 class Reuse:
@@ -25,8 +19,8 @@ class Reuse:
         self._unreported: Counter[str] = Counter()
         self._lock = threading.Lock()
 
-    def allows(self, key: str) -> bool:
-        return self._is_asked_for or key.startswith(_PURE_PREFIX)
+    def allows(self, is_pure: bool) -> bool:
+        return self._is_asked_for or is_pure
 
     def announce(self) -> None:
         effect = (

@@ -23,17 +23,24 @@ from .._fleet.local import LocalFleet
 from .._handle import Blocking
 from .._namespaces import Namespace
 from .._objects import Counter
-from .board import Board, last_of_generation, patiently
-from .cancelling import GONE
+from .._release import RELEASE
+from .board import GONE, Board, first_of_generation, last_of_generation, patiently
+from .code import current_folders
 from .data import Inputs, Store, clear_before
 from .executor import Executor
-from .pickling import Shared, SharedPickler
+from .messages import Setting
+from .pickling import LARGE_BYTES, Shared, SharedPickler
+from .previous_release import PreviousRelease
 from .storage import delete_folder, folder_in
 
 _WEEK_SECONDS = 7 * 24 * 3600
+_LONGEST_LIMIT_SECONDS = 1e9
 _TENDING_SECONDS = 0.05
 #: A shorter shared value adds no more to a call than the call's other parts do.
 _SHARED_APART_BYTES = 512
+#: One group holds the small calls and results of all workers. With many of those, more is spread over the cluster.
+_INLINE_BYTES_OF_ALL_WORKERS = 32 << 20
+_LEAST_INLINE_BYTES = 8 << 10
 
 
 class Run:
@@ -47,6 +54,8 @@ class Run:
         launch: Callable[[Event], object] | None = None,
         storage: str | os.PathLike[str] | None = None,
         worker_memory: int = 2 << 30,
+        call_limit: float | None = None,
+        duplicates: bool = False,
         reuse: bool = False,
         ttl: float | None = _WEEK_SECONDS,
         cluster: str | Sequence[str] | None = None,
@@ -61,6 +70,8 @@ class Run:
             storage: An fsspec URL that all workers can reach, for large data. Default: `MUSTER_STORAGE`, and
                 without that the data is kept in the cluster.
             worker_memory: The bytes that one worker may use, which set the size of a forest's parts and subtrees.
+            call_limit: A call whose function takes more seconds than this fails with `TimeoutError`.
+            duplicates: Whether an idle worker may make a late call again. The first outcome counts.
             reuse: Whether a call may get the result of an equal one that an earlier driver made before it failed.
                 Nobody checks the files that such a call has read. Forests carry on either way.
             ttl: For how many seconds the namespace is kept from now on, or None for ever.
@@ -74,8 +85,11 @@ class Run:
         if isinstance(worker_memory, (str, bool)) or not 1 <= worker_memory < math.inf:
             raise ValueError(f"worker_memory must be a positive number of bytes, not {worker_memory!r}")
         self.worker_memory = int(worker_memory)
-        if not isinstance(reuse, bool):  # The text "false" from a scheduler's settings would count as true.
-            raise TypeError(f"reuse must be True or False, not {reuse!r}")
+        if call_limit is not None and (isinstance(call_limit, (str, bool)) or not call_limit > 0):
+            raise ValueError(f"call_limit must be a positive number of seconds or None, not {call_limit!r}")
+        for option, value in ("reuse", reuse), ("duplicates", duplicates):
+            if not isinstance(value, bool):  # The text "false" from a scheduler's settings would count as true.
+                raise TypeError(f"{option} must be True or False, not {value!r}")
         with Client(cluster, **settings) as opener:
             self.namespace = _create_or_reopen(opener, name, ttl)
         #: A client in the run's namespace. Names that begin with "run/" are the run's own.
@@ -83,10 +97,23 @@ class Run:
         storage = (os.environ.get("MUSTER_STORAGE") or None) if storage is None else storage
         self._folder = None if storage is None else folder_in(os.fspath(storage), self.namespace)
         self._board = Board(self.client)
+        setting = Setting(
+            code=b"",
+            folders=current_folders(),
+            are_first_folders=True,
+            has_local_workers=launch is None,
+            storage=self._folder,
+            inline_bytes=max(
+                _LEAST_INLINE_BYTES, min(LARGE_BYTES, _INLINE_BYTES_OF_ALL_WORKERS // (self.workers or 1))
+            ),
+            call_limit=float(call_limit) if call_limit and call_limit < _LONGEST_LIMIT_SECONDS else math.inf,
+            duplicates=duplicates,
+        )
+        self._require_version_7()
         self._driver = patiently(self._board.drivers.add)
-        self._clear_before(self._driver, self._driver - 1)
+        collected = self._take_over(self._driver, self._driver - 1, setting.call_limit, duplicates)
         self._inputs = Inputs(Store(self._board, self._folder, self._driver))
-        self.executor = Executor(self._board, self._inputs, self._driver, self.workers, launch is None, reuse)
+        self.executor = Executor(self._board, self._inputs, self._driver, collected, self.workers, setting, reuse)
         self._event = partial(_event_for, self.client, self.namespace)
 
         def own_event() -> Event:
@@ -135,7 +162,7 @@ class Run:
             self.executor._end(BrokenExecutor("the run has been closed"))
             self._stop_workers()
             if not self._is_left and patiently(self._end_generation, self._board.drivers):
-                self._clear_before(last_of_generation(self._driver) + 1, self._driver)
+                self._take_over(last_of_generation(self._driver) + 1, self._driver)
         except MusterError as error:
             if error.status not in GONE and not self._is_left:
                 raise
@@ -200,9 +227,30 @@ class Run:
             with suppress(MusterError):
                 self._end_generation(self.client.counter(self._board.drivers.name))
 
-    def _clear_before(self, driver: int, previous: int) -> None:
-        self._board.clear_before(driver, previous)
-        clear_before(self._board, driver)
+    def _require_version_7(self) -> None:
+        """It comes before any change, which would end an earlier release's driver for nothing."""
+        try:
+            patiently(self._board.line.reports, sys.maxsize)
+        except MusterError as error:
+            self.client.close()
+            if error.status is not Status.NO_SUCH_METHOD:
+                raise
+            advice = f"muster.Run needs a cluster at version 7: run release {RELEASE} on every node"
+            raise DidNotHappenError(error.status, f"{advice}, and then `muster upgrade finish`") from None
+
+    def _take_over(self, driver: int, previous: int, call_limit: float = math.inf, duplicates: bool = False) -> int:
+        """Shuts earlier drivers out, and frees what only they needed. Returns the serial of their last report."""
+        collected = 0
+        try:
+            collected = patiently(self._board.line.open, driver, first_of_generation(driver), call_limit, duplicates)
+        except MusterError as error:
+            if error.status is not Status.ABORTED:  # Or a later driver has done so already.
+                raise
+        if previous:
+            PreviousRelease(self._board, previous).clear()
+            self._board.clear_before(driver)
+            clear_before(self._board, driver)
+        return collected
 
     def _leave(self) -> None:
         with self._cancelling:  # Another thread's drop must not be cut short.

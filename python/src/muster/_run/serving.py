@@ -3,31 +3,33 @@
 from __future__ import annotations
 
 import logging
-import math
+import os
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from contextvars import ContextVar
-from typing import Callable
+from typing import Any, Callable
 
 from .._errors import MusterError, Status
-from .._leased import Delivery
-from .attempts import Attempts, Made
-from .batches import Batch
-from .board import Board, patiently
-from .cancelling import GONE, RunCancelled, interrupted_by_cancelling
-from .pickling import Parts
-from .progress import Progress
+from .attempts import Attempts
+from .board import GONE, Board, patiently
+from .line import NO_TIME, UNKNOWN, Progress, Wish, whole_millis
+from .previous_release import PreviousRelease
+from .shift import RunCancelled, Shift
+from .watch import Watch
+from .worker_state import WorkerState
 
 #: A call may take this much longer than any of its function has so far.
 MARGIN = 1.25
-_SECONDS_TO_LEAVE = 0.5
 _LONGEST_WAIT_SECONDS = 5.0
-_DURATION_LIFE_SECONDS = 1.0
+_SHORTEST_PAUSE_SECONDS = 0.01
+_LONGEST_PAUSE_SECONDS = 0.5
+_STAND_INS_IDLE_SECONDS = 0.5
 
-#: A new driver has deleted the queue, this worker was thought dead, or the cluster was away.
-_PASSING = (Status.DELETED, Status.LEASE_LOST, Status.NO_ANSWER, Status.EXPIRED)
+#: The driver is not the one that it serves, this worker was thought dead, or the cluster was away.
+_PASSING = (Status.ABORTED, Status.DELETED, Status.LEASE_LOST, Status.NO_ANSWER, Status.EXPIRED)
 
-#: The workers of this process that are making a call.
+#: The workers of this process that are making calls.
 busy: list[Worker] = []
 _calling: ContextVar[Worker] = ContextVar("the worker whose call this is")
 
@@ -44,115 +46,131 @@ def current_worker() -> Worker:
     return workers[-1]
 
 
-class Worker:
-    def __init__(self, board: Board, namespace: str, seconds: float, only_driver: int | None, is_local: bool) -> None:
-        """One that no driver has started has no `only_driver`, and serves each in turn."""
-        self.board = board
-        self.namespace = namespace
-        self.attempts = Attempts(board, only_driver or 0, is_local)
-        self._only_driver = only_driver
-        self._end = time.monotonic() + seconds - _SECONDS_TO_LEAVE
-        self._calls_made = 0
-        #: By function, the most seconds that a call has taken, and when that was read.
-        self._durations: dict[str, tuple[float, float]] = {}
-        #: Whether a call of the present batch has asked for the client.
-        self.has_lent_client = False
-        #: Whether someone would start another in its place. A driver replaces only the workers that it has started.
-        self.is_replaceable = only_driver is not None
-        self.has_made_way = False
+class Worker(WorkerState):
+    def __init__(self, board: Board, event: Mapping[str, Any], seconds: float) -> None:
+        super().__init__(board, event, seconds)
+        self.namespace = event["namespace"]
+        self._name = f"{os.uname().nodename}:{os.getpid()}"
+        #: The latest batch, until the cluster has heard the last of it.
+        self._shift: Shift | None = None
+        self._idle_since = time.monotonic()
+        self._watch = Watch(self)
 
-    def seconds_left(self) -> float:
-        return self._end - time.monotonic()
+    def seconds_left_for_call(self) -> float:
+        return min(self._end, self._shift.deadline if self._shift else self._end) - time.monotonic()
 
     def serve(self, idle_seconds: float, has_place: Callable[[], bool]) -> int:
         """Returns how many calls it made, once it is idle, short of time or not needed, or its run is cancelled."""
-        with suppress(RunCancelled), interrupted_by_cancelling(self.board, self._only_driver):
-            self._make_calls(idle_seconds, has_place)
-        return self._calls_made
-
-    def makes_way_for_new_worker(self, batch: Batch) -> bool:
-        self.has_made_way = self.is_replaceable and self._calls_made > 0 and self.attempts.is_outdated_for(batch)
-        return self.has_made_way
-
-    def make(self, batch: Batch, call: Parts) -> Made:
-        self._calls_made += 1
-        outer = _calling.set(self)
-        busy.append(self)
-        try:
-            return self.attempts.make(batch, call)
-        finally:
-            busy.remove(self)
-            _calling.reset(outer)
-
-    def note_duration(self, function: str, seconds: float) -> None:
-        longest, read_at = self._durations.get(function, (math.inf, 0.0))
-        if seconds > longest:
-            self.board.asking_for_room(self.board.durations.merge, function, seconds, "max")
-            self._durations[function] = seconds, read_at
+        with suppress(RunCancelled), self._watch:
+            try:
+                self._make_calls(_STAND_INS_IDLE_SECONDS if self.stands_in_for else idle_seconds, has_place)
+            except RunCancelled:
+                self._hand_back()
+                raise
+        return self.calls_made
 
     def _make_calls(self, idle_seconds: float, has_place: Callable[[], bool]) -> None:
         while self.seconds_left() > 0:
             try:
                 if not self._follow_driver():
                     return
-                while delivery := self._receive(idle_seconds):
-                    batch = Batch(*delivery.value)
-                    if self.makes_way_for_new_worker(batch) or not (self._has_time_for(batch) and has_place()):
-                        with suppress(MusterError):  # Closing its client gives the batch back too.
-                            self.board.calls(self.attempts.driver).release(delivery.lease or 0)
-                        return
-                    self._attempt(batch, delivery)
+                self.seat = self.seat or self.board.asking_for_room(self.board.line.take_seat)
+                while taken := self._next(idle_seconds):
+                    self._shift = Shift(self, taken, self._watch.attend)
+                    if has_place():
+                        self._work(self._shift)
+                    if self.has_made_way or not self._shift.begun:
+                        break
+                self._finish()
                 return
             except MusterError as error:
-                if error.status in GONE and self._calls_made:
+                if not self._goes_on_after(error, idle_seconds):
                     return
-                if error.status is Status.NOT_SENT:  # Its token has been withdrawn, and its successor gets a new one.
-                    logging.getLogger("muster").warning("The worker is leaving: %s", error)
-                    return
-                if error.status not in _PASSING:
-                    raise
+
+    def _goes_on_after(self, error: MusterError, idle_seconds: float) -> bool:
+        self._shift = None
+        if error.status in GONE and (self.calls_made or self.event.get("ticket")):
+            return False
+        if error.status is Status.NOT_SENT:  # Its token has been withdrawn, and its successor gets a new one.
+            logging.getLogger("muster").warning("The worker is leaving: %s", error)
+            return False
+        if error.status in (Status.LEASE_LOST, Status.DELETED):
+            self.seat = 0
+        elif error.status in (Status.ABORTED, Status.NO_SUCH_METHOD):
+            return self._awaits_driver(idle_seconds)
+        elif error.status not in _PASSING:
+            raise error
+        return True
+
+    def _awaits_driver(self, idle_seconds: float) -> bool:
+        """The latest driver may be yet to open the line, or be of the release that has none."""
+        served = self.attempts
+        if not self._follow_driver():
+            return False
+        if self.attempts is not served or PreviousRelease(self.board, served.driver).refuse_call():
+            self._idle_since = time.monotonic()
+            return True
+        idle_for = time.monotonic() - self._idle_since
+        time.sleep(min(max(_SHORTEST_PAUSE_SECONDS, idle_for / 4), _LONGEST_PAUSE_SECONDS))
+        return idle_for < idle_seconds
 
     def _follow_driver(self) -> bool:
         latest = patiently(self.board.drivers.get)
-        if self._only_driver is None and latest != self.attempts.driver:
+        if self.only_driver is None and latest != self.attempts.driver:
             self.attempts = Attempts(self.board, latest, is_local=False, earlier=self.attempts)
         return latest == self.attempts.driver
 
-    def _receive(self, idle_seconds: float) -> Delivery | None:
-        def receive() -> Delivery:
-            limit = max(0, min(end - time.monotonic(), _LONGEST_WAIT_SECONDS))
-            return self.board.calls(self.attempts.driver).receive(limit=limit)
-
-        end = min(self._end, time.monotonic() + idle_seconds)
+    def _next(self, idle_seconds: float) -> list[Any] | None:
+        """Each call's number and order, or None if the worker is to leave."""
+        self._idle_since = time.monotonic()
         while self.seconds_left() > 0:
-            delivery = self.board.asking_for_room(receive)
-            if delivery.lease is not None:
-                return delivery
+            end = min(self._end, self._idle_since + idle_seconds)
+            taken = self._ask(max(0, min(end - time.monotonic(), _LONGEST_WAIT_SECONDS)))
+            if taken is not None:
+                return None if taken == NO_TIME else taken
             served = self.attempts
             if not self._follow_driver() or (time.monotonic() >= end and self.attempts is served):
                 break
+            if self.stands_in_for:  # Its request does not wait.
+                time.sleep(_SHORTEST_PAUSE_SECONDS)
         return None
 
-    def _has_time_for(self, batch: Batch) -> bool:
-        if math.isinf(self._end):
-            return True
-        longest, read_at = self._durations.get(batch.function, (0.0, -math.inf))
-        if time.monotonic() > read_at + _DURATION_LIFE_SECONDS:
-            longest = patiently(self.board.durations.get, batch.function) or 0.0
-            self._durations[batch.function] = longest, time.monotonic()
-        if self._calls_made:
-            return self.seconds_left() > longest * MARGIN
-        # No worker will have more time than a new one, and a call that outlasted one says little about the next.
-        if longest > self.seconds_left():
-            patiently(self.board.durations.remove, batch.function)
-            self._durations[batch.function] = 0.0, -math.inf
-        return True
+    def _ask(self, limit: float) -> Any:
+        """One call on the cluster ends a batch and brings the next. After any mishap the two are done apart."""
+        line, driver, shift = self.board.line, self.attempts.driver, self._shift
+        if shift is not None and not shift.has_data():
+            try:
+                taken = line.finish_and_next(driver, self.seat, self._wish(), shift.progress(), limit)
+            except MusterError:
+                self._finish()
+                return None
+            self._shift = None
+            return taken
+        self._finish()
+        return self.board.asking_for_room(lambda: line.next(driver, self.seat, self._wish(), limit))
 
-    def _attempt(self, batch: Batch, delivery: Delivery) -> None:
-        with delivery:
-            self.has_lent_client = False
-            progress = Progress(self, batch)
-            if progress.take():
-                progress.answer()
-            progress.notify()
-        progress.await_driver()
+    def _wish(self) -> Wish:
+        is_new = not (self.calls_made or self.stands_in_for)
+        return Wish(self._name, whole_millis(self.seconds_left(), UNKNOWN), is_new, self.stands_in_for)
+
+    def _work(self, shift: Shift) -> None:
+        self.has_lent_client = False
+        outer = _calling.set(self)
+        busy.append(self)
+        try:
+            shift.make_calls()
+        finally:
+            busy.remove(self)
+            _calling.reset(outer)
+
+    def _finish(self) -> None:
+        if self._shift is not None:
+            self._shift.finish()
+            self._shift = None
+
+    def _hand_back(self) -> None:
+        """A call that was interrupted stays with it, so that its leaving counts as a failed attempt at that one."""
+        if self.seat:
+            with suppress(MusterError):
+                progress = Progress() if self._shift is None else self._shift.progress_without_data()
+                self.board.hasty_line.finish(self.attempts.driver, self.seat, progress)

@@ -24,7 +24,8 @@ _LONGEST_PAUSE_SECONDS = 30.0
 @contextmanager
 def closed_if_stranded(board: Board, seconds_left: Callable[[], float], patience: float) -> Iterator[None]:
     """Closes the board's client once the cluster has been silent for `patience` seconds, or up to the time limit."""
-    ended = threading.Event()
+    ended, has_given_up = threading.Event(), threading.Event()
+    addresses = ",".join(board.client._session.driver().engine.settings.addresses)
 
     def answers_within(seconds: float) -> bool:
         end = time.monotonic() + seconds
@@ -40,7 +41,8 @@ def closed_if_stranded(board: Board, seconds_left: Callable[[], float], patience
     def watch() -> None:
         while not ended.wait(min(max(_SHORTEST_PAUSE_SECONDS, seconds_left() / 4), _LONGEST_PAUSE_SECONDS)):
             if not answers_within(max(_LEAST_SECONDS, min(seconds_left(), patience))):
-                logging.getLogger("muster").warning("The worker has given up waiting for its cluster")
+                has_given_up.set()
+                logging.getLogger("muster").warning("The worker has given up waiting for its cluster at %s", addresses)
                 board.client._session.driver().engine.procedures.default_deadline = 0  # Nor is closing to wait for it.
                 with suppress(MusterError):
                     board.client.close()
@@ -50,5 +52,9 @@ def closed_if_stranded(board: Board, seconds_left: Callable[[], float], patience
         if math.isfinite(min(seconds_left(), patience)):
             threading.Thread(target=watch, name="muster-stranding", daemon=True).start()
         yield
+    except MusterError as error:
+        if has_given_up.is_set():
+            raise type(error)(error.status, f"the worker could not reach its cluster at {addresses}") from None
+        raise
     finally:
         ended.set()

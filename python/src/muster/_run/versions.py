@@ -62,6 +62,10 @@ def other_release_error(workers: str, drivers: str) -> RuntimeError:
     )
 
 
+def overdue_error(call_limit: float) -> TimeoutError:
+    return TimeoutError(f"the call took longer than the run's call_limit of {call_limit:g} s")
+
+
 def other_version_error(name: str, drivers: Code) -> ImportError:
     if drivers.modules[name].is_doubtful():
         message = (

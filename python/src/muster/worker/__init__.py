@@ -7,8 +7,9 @@ from collections.abc import Mapping
 from typing import Any
 
 from .._client import Client
+from .._errors import MusterError
 from .._fleet.places import Place
-from .._run.board import Board, patiently
+from .._run.board import GONE, Board, patiently
 from .._run.serving import Worker, current_worker
 from .._run.stranding import SECONDS_WITHOUT_CLUSTER, closed_if_stranded
 
@@ -34,18 +35,24 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
         if event.get("known_nodes") and settings["nodes"] != "only-given":
             own._session.driver().engine.home.learned.nodes = tuple(event["known_nodes"].split(","))
         board = Board(own)
-        driver = int(event["driver"]) if "driver" in event else None
-        worker = Worker(board, event["namespace"], seconds, driver, is_local="parent" in event)
+        worker = Worker(board, event, seconds)
         idle = float(event.get("idle", IDLE_SECONDS))
-        with closed_if_stranded(board, worker.seconds_left, SECONDS_WITHOUT_CLUSTER if "ticket" in event else math.inf):
-            patiently(own.ready)
-            if "restarts_itself" in event and driver is None:
+        with closed_if_stranded(
+            board, worker.seconds_left, SECONDS_WITHOUT_CLUSTER if event.get("ticket") else math.inf
+        ):
+            try:
+                patiently(own.ready)
+                place = Place(board, int(event["workers"]), event["ticket"]) if event.get("ticket") else None
+            except MusterError as error:
+                if error.status in GONE and event.get("ticket"):  # A platform would try again after an error.
+                    return {"calls": 0}
+                raise
+            if place is not None:
+                return {"calls": 0 if place.lease is None else worker.serve(idle, place.keep)}
+            if "restarts_itself" in event and "driver" not in event:
                 worker.is_replaceable = True
                 return {"calls": worker.serve(idle, lambda: True), "outdated": worker.has_made_way}
-            if "ticket" not in event:
-                return {"calls": worker.serve(idle, lambda: True)}
-            place = Place(board, int(event["workers"]), event["ticket"])
-            return {"calls": 0 if place.lease is None else worker.serve(idle, place.keep)}
+            return {"calls": worker.serve(idle, lambda: True)}
 
 
 def client() -> Client:
@@ -56,5 +63,5 @@ def client() -> Client:
 
 
 def seconds_left() -> float:
-    """For a function that a worker is running: how long it has before the worker's time limit, which may be inf."""
-    return current_worker().seconds_left()
+    """For a function that a worker is running: how long it has before the worker's or the call's limit, or inf."""
+    return current_worker().seconds_left_for_call()

@@ -18,9 +18,11 @@ from .._errors import MusterError, Status
 from .._fleet.local import CANNOT_JOIN, SECONDS_TO_UNWIND
 from .._run.code import current_folders
 from .._run.serving import busy
+from .._run.shift import RunCancelled
 from . import IDLE_SECONDS, handler
 
 _LOOK_EVERY_SECONDS = 0.2
+_SECONDS_TO_HAND_BACK = 2.0
 #: Held while the worker is being ended, so that it does not exit before the programs that its calls started.
 _ending = threading.Lock()
 
@@ -37,7 +39,8 @@ def _end_with_parent(parent: int) -> None:
         while os.getppid() == parent and not select.select([lifeline], [], [], _LOOK_EVERY_SECONDS)[0]:
             pass
         with _ending:
-            if busy:
+            for worker in list(busy):
+                worker.is_dismissed = True
                 signal.pthread_kill(main, signal.SIGUSR2)
             end = time.monotonic() + SECONDS_TO_UNWIND
             while busy and time.monotonic() < end:
@@ -46,6 +49,44 @@ def _end_with_parent(parent: int) -> None:
 
     main = threading.get_ident()
     threading.Thread(target=watch, name="muster-parent", daemon=True).start()
+
+
+def _leave_on_sigterm() -> None:
+    """A container's first process would otherwise ignore it. A thread ends a call that Python cannot interrupt."""
+    is_worker = True
+    heard, telling = os.pipe()
+    os.set_blocking(telling, False)
+
+    def interrupt(*_: object) -> None:
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        raise RunCancelled
+
+    def end_soon() -> None:
+        while signal.SIGTERM not in os.read(heard, 4096):
+            pass
+        time.sleep(_SECONDS_TO_HAND_BACK)
+        os._exit(0)
+
+    def let_signal_through() -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+    def forget_in_child() -> None:
+        """A pool ends its processes with this signal."""
+        nonlocal is_worker
+        if is_worker:
+            is_worker = False
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        let_signal_through()
+
+    os.register_at_fork(
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]),
+        after_in_parent=let_signal_through,
+        after_in_child=forget_in_child,
+    )
+    signal.set_wakeup_fd(telling, warn_on_full_buffer=False)
+    signal.signal(signal.SIGTERM, interrupt)
+    threading.Thread(target=end_soon, name="muster-sigterm", daemon=True).start()
 
 
 def _start_again(options: dict[str, float], folders: list[bytes], environment: dict[str, str]) -> None:
@@ -73,9 +114,14 @@ def _main() -> None:
         _end_with_parent(options["parent"])
         options.setdefault("idle", math.inf)
     given = {key[len("MUSTER_") :].lower(): value for key, value in os.environ.items() if key.startswith("MUSTER_")}
+    for own in "MUSTER_STANDS_IN_FOR", "MUSTER_FOLLOWS_FOLDERS":  # A call may open a run with workers of its own.
+        os.environ.pop(own, None)
     began, folders, environment = time.monotonic(), current_folders(), dict(os.environ)
     try:
+        _leave_on_sigterm()
         ending = handler({**given, **options, "restarts_itself": True})
+    except RunCancelled:
+        return
     except (MusterError, ValueError) as error:
         print(f"muster.worker: {error}", file=sys.stderr)
         sys.exit(1 if getattr(error, "status", None) is Status.NO_ANSWER else CANNOT_JOIN)

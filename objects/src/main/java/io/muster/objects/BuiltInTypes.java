@@ -3,6 +3,7 @@ package io.muster.objects;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.leases.LiveSemaphore;
+import io.muster.objects.leases.RunCalls;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.rendezvous.LiveAllreduce;
 import io.muster.objects.rendezvous.LiveBarrier;
@@ -28,7 +29,8 @@ public final class BuiltInTypes {
                 LiveSemaphore.TYPE,
                 LiveCheckpoint.TYPE,
                 TaskSet.TYPE,
-                LiveAllreduce.TYPE);
+                LiveAllreduce.TYPE,
+                RunCalls.TYPE);
     }
 
     public static boolean onlyReads(String type, String method) {

@@ -51,6 +51,7 @@ class RandomCallsTest {
     private static final Pattern ENDS_A_ROUND = Pattern.compile("^round \\d+ failed|the total of round");
 
     private final Random random = new Random(4);
+    private long lastCall;
 
     static List<ObjectType> types() {
         return BuiltInTypes.all();
@@ -145,6 +146,16 @@ class RandomCallsTest {
             case "queue confirm", "queue release", "semaphore release" -> new Object[] {small < 2 ? lease : key(lease)};
             case "queue renew", "semaphore renew" -> new Object[] {key(lease), small == 0 ? null : small};
             case "checkpoint store" -> new Object[] {lease, 1 + small, new byte[0], new byte[small]};
+            case "run:calls open" -> new Object[] {lease / 8, small % 2, small, small < 2};
+            case "run:calls put" -> new Object[] {small % 2, ++lastCall, "f" + small / 2, key(1), key(2), true, key(3)};
+            case "run:calls acquire" -> new Object[] {key(lease), 1};
+            case "run:calls renew", "run:calls release" -> new Object[] {key(lease)};
+            case "run:calls cancel", "run:calls look", "run:calls is-taken" -> new Object[] {small % 2, lastCall};
+            case "run:calls collect" -> new Object[] {small % 2, 10 * lease};
+            case "run:calls next" -> new Object[] {small % 2, lease, "ada", small - 1, small < 2, lease / 8 * lastCall};
+            case "run:calls finish" -> new Object[] {small % 2, lease, lastCall - 1, lease, small, lastCall, key(4)};
+            case "run:calls finish-next" ->
+                new Object[] {small % 2, lease, "bob", -1, false, 0, 0, lease, small, lastCall, key(5)};
             case "tasks await" -> new Object[] {4};
             default -> null;
         };

@@ -18,19 +18,21 @@ public final class BuiltInMethods {
 
     private static final byte[] ENCODED_RECEIPT = RECEIPT.getBytes(UTF_8);
 
-    private static final Map<String, Set<String>> WAITS = Map.of(
-            "counter", Set.of(),
-            "map", Set.of(),
-            "checkpoint", Set.of(),
-            "value", Set.of("await"),
-            "latch", Set.of("await"),
-            "barrier", Set.of("await", "await-round"),
-            "queue", Set.of("take", "receive", "take-many", "receive-many"),
-            "semaphore", Set.of("acquire"),
-            "allreduce", Set.of("reduce", "total", "allgather", "broadcast"),
-            "tasks", Set.of("await"));
+    private static final Map<String, Set<String>> WAITS = Map.ofEntries(
+            Map.entry("counter", Set.of()),
+            Map.entry("map", Set.of()),
+            Map.entry("checkpoint", Set.of()),
+            Map.entry("value", Set.of("await")),
+            Map.entry("latch", Set.of("await")),
+            Map.entry("barrier", Set.of("await", "await-round")),
+            Map.entry("queue", Set.of("take", "receive", "take-many", "receive-many")),
+            Map.entry("semaphore", Set.of("acquire")),
+            Map.entry("allreduce", Set.of("reduce", "total", "allgather", "broadcast")),
+            Map.entry("tasks", Set.of("await")),
+            Map.entry(LeaseCalls.RUN_CALLS, Set.of("acquire")));
 
-    private static final Map<String, Set<String>> CLIENTS_OWN_WAITS = Map.of("tasks", Set.of("claim", "finish"));
+    private static final Map<String, Set<String>> CLIENTS_OWN_WAITS =
+            Map.of("tasks", Set.of("claim", "finish"), LeaseCalls.RUN_CALLS, Set.of("collect", "next", "finish-next"));
 
     /** Each is a type and a method. */
     public static final Set<String> SINCE_VERSION_7 = Set.of(

@@ -188,6 +188,7 @@ record AttemptWrite(
         if (call.isSystem()
                 || LeaseCalls.isRequest(call)
                 || LeaseCalls.isOnLease(call)
+                || LeaseCalls.isOfRun(call)
                 || (call.type().is(TASKS)
                         && !METHODS_OF_SETS.contains(call.method().toString()))) {
             throw arguments.bad("a task cannot call " + call.type() + " " + call.method());

@@ -4,6 +4,7 @@ import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.objects.values.Footprint;
 import io.muster.objects.vectors.Sums;
+import io.muster.protocol.LeaseCalls;
 import java.util.Arrays;
 
 /**
@@ -138,7 +139,8 @@ public enum LogRules implements SinceVersion7 {
 
     /** A deployed type that took a name before it was built in keeps it, and hides the built-in type. */
     public boolean lacksType(String name) {
-        return !isSince(2) && (name.equals("tasks") || name.equals("allreduce"));
+        return (!isSince(2) && (name.equals("tasks") || name.equals("allreduce")))
+                || (!hasCallsOfRuns() && name.equals(LeaseCalls.RUN_CALLS));
     }
 
     // Since version 3.

@@ -26,6 +26,11 @@ public interface SinceVersion7 {
         return isSinceVersion7();
     }
 
+    /** Before, there was no type for a run's calls. */
+    default boolean hasCallsOfRuns() {
+        return isSinceVersion7();
+    }
+
     /** Before, a full node refused a worker's report of a failed attempt, whose lease then lapsed as if the worker had died. */
     default boolean recordsFailuresWhenFull() {
         return isSinceVersion7();

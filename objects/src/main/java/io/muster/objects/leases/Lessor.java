@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * An object that hands something out under leases, first come, first served. A lease begins with its request, so a client
  * that vanishes loses its place in line just as it would lose its grant, and nobody need guess whether it lives.
  */
-public abstract sealed class Lessor implements LiveObject permits LiveQueue, LiveSemaphore {
+public abstract sealed class Lessor implements LiveObject permits LiveQueue, LiveSemaphore, RunCalls {
     private static final int MAX_LEASES = 1_000_000;
     private static final byte[] WAIT_ENDED =
             Status.LEASE_LOST.result("the lease expired or was released while it waited");
@@ -147,7 +147,7 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
     }
 
     /** Grants requests in order up to the first that must wait, so that small ones cannot starve a large one. */
-    final void serve(Context context) {
+    void serve(Context context) {
         for (LeaseEntry next; (next = leases.firstInLine()) != null && hasFree(next.amount()); ) {
             leases.remove(next);
             long number = grant(next.key(), next.amount(), next.expiry());
@@ -165,14 +165,14 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
     }
 
     @Override
-    public final boolean withdraw(long waiter, Context context) {
+    public boolean withdraw(long waiter, Context context) {
         leases.remove(Objects.requireNonNull(leases.ofWaiter(waiter)));
         serve(context);
         return true;
     }
 
     @Override
-    public final void shiftTimes(long millis) {
+    public void shiftTimes(long millis) {
         leases.shiftTimes(millis);
     }
 

@@ -44,7 +44,7 @@ record CallTarget(int typeAt, String type, String method) {
     boolean takes() {
         return type.equals(LeaseCalls.QUEUE)
                 ? TAKING_ITEMS.contains(method)
-                : type.equals(LeaseCalls.SEMAPHORE) && method.equals("acquire");
+                : (type.equals(LeaseCalls.SEMAPHORE) || type.equals(LeaseCalls.RUN_CALLS)) && method.equals("acquire");
     }
 
     /** Why it cannot be called with CLIENT and SEQ, or without them. Null if it can. */

@@ -7,6 +7,7 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.leases.Lessor;
+import io.muster.objects.leases.RunCalls;
 import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
@@ -166,7 +167,7 @@ public final class TypeTable {
 
     private Method methodOfAnyVersion(CallView call) {
         Known found = find(call.bytes(), call.type().offset(), call.type().length());
-        if (found == null) {
+        if (found == null || (!rules.hasCallsOfRuns() && found.type.equals(RunCalls.TYPE))) {
             throw noSuchType(call);
         }
         if (rules.isOnlyReplayed() && !call.isRead() && !(found.type instanceof StoredType)) {

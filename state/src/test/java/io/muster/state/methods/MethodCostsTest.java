@@ -95,7 +95,7 @@ class MethodCostsTest {
         Usage usage = series.usage();
         assertThat(answer instanceof Status).as("%s gives %s", series, answer).isEqualTo(usage.isAlwaysRefused());
         if (Inbox.WAITING.equals(answer) && !usage.type().equals(TaskCalls.TYPE)) { // Homes have waits of their own.
-            assertThat(BuiltInMethods.isWait(usage.type(), usage.method()))
+            assertThat(BuiltInMethods.mayWait(usage.type(), usage.method()))
                     .as("%s is listed as a wait", series)
                     .isTrue();
         }

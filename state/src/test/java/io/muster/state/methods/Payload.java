@@ -24,6 +24,7 @@ record Payload(String name, int calls, boolean isWhole, Function<Random, Object>
     static final List<Payload> NAMES = List.of(text(8), text(200));
     static final List<Payload> MESSAGES = List.of(text(8), text(1000));
     static final List<Payload> RECEIPTS = List.of(receipts(3), receipts(60), receipts(900));
+    static final List<Payload> BYTES = List.of(bytes(40), bytes(5000), bytes(300_000));
     static final List<Payload> TERMS = terms();
     static final List<Payload> VALUES = Stream.concat(
                     TERMS.stream(), Stream.of(text(8), text(5000), bytes(40), bytes(300_000)))

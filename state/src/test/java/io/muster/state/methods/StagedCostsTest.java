@@ -35,6 +35,7 @@ class StagedCostsTest extends StagingStory {
             return !BuiltInMethods.mayWait(usage.type(), usage.method())
                     && !LeaseCalls.isRequest(call)
                     && !LeaseCalls.isOnLease(call)
+                    && !LeaseCalls.isOfRun(call)
                     && (!usage.type().equals(TaskCalls.TYPE) || usage.method().equals("abort"))
                     && !usage.isAlwaysRefused();
         });

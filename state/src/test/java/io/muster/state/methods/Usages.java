@@ -1,5 +1,6 @@
 package io.muster.state.methods;
 
+import static io.muster.state.methods.Payload.BYTES;
 import static io.muster.state.methods.Payload.MESSAGES;
 import static io.muster.state.methods.Payload.NAMES;
 import static io.muster.state.methods.Payload.NONE;
@@ -10,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.tasks.Haste;
 import io.muster.objects.tasks.Setback;
+import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -49,6 +51,7 @@ final class Usages {
         usages.ofSemaphore();
         usages.ofTasks();
         usages.ofWaves();
+        usages.ofRunCalls();
         return usages.all;
     }
 
@@ -197,6 +200,60 @@ final class Usages {
             s.prepare("init", CROWD);
             return after(s.prepare("acquire", s.leaseKey(), 1), s.leaseKey());
         });
+    }
+
+    private void ofRunCalls() {
+        type = "run:calls";
+        add("open", "", NONE, s -> List.of(s.id(), 0, 0, false));
+        add("put", "", BYTES, s -> List.of(0, s.id(), s.key(), s.payload()));
+        add("put", "for an idle worker", BYTES, s -> after(asked(s, seated(s)), 0, s.id(), "f", s.payload()));
+        add("cancel is-taken look", "", BYTES, s -> after(submitted(s), 0, s.id()));
+        add("waiting", "", BYTES, s -> after(submitted(s), 0));
+        add("status", "", NONE, s -> after(taken(s)));
+        add("acquire", "", NONE, s -> List.of(s.leaseKey(), 1));
+        add("renew release let-go", "", NONE, s -> after(taken(s), s.leaseKey()));
+        add("next", "that waits", NAMES, s -> List.of(0, seated(s), s.payload(), -1, true, 0));
+        add("next", "of a call", BYTES, s -> after(submitted(s), 0, seated(s), "ada", -1, true, 0));
+        add("finish", "", BYTES, s -> List.of(0, taken(s), 0, 1, 1, s.id(), s.payload()));
+        add("finish-next", "", BYTES, s -> List.of(0, seated(s), "ada", -1, true, 0, 0, 1, 1, made(s), s.payload()));
+        add("collect", "that waits", NONE, _ -> List.of(0, 0));
+        add("collect", "of a report", BYTES, s -> after(reported(s), 0, s.index));
+        add("reports", "", BYTES, s -> after(reported(s), s.index));
+        add("forget", "", BYTES, s -> after(reported(s), 0, s.id(), s.id()));
+    }
+
+    private static Object seated(Scene scene) {
+        return scene.prepare("acquire", scene.leaseKey(), 1);
+    }
+
+    private static Object asked(Scene scene, Object lease) {
+        return scene.prepare("next", 0, lease, "ada", -1, true, 0);
+    }
+
+    private static Object submitted(Scene scene) {
+        return scene.prepare("put", 0, scene.id(), "f", scene.payload() instanceof byte[] call ? call : new byte[1]);
+    }
+
+    /** Returns the lease of a new worker, which holds a new call. */
+    private static Object taken(Scene scene) {
+        Object lease = seated(scene);
+        submitted(scene);
+        asked(scene, lease);
+        return lease;
+    }
+
+    /** Returns the number of a new call, which another worker holds. */
+    private static long made(Scene scene) {
+        scene.prepare("put", 0, scene.id(), "f", new byte[1]);
+        asked(
+                scene,
+                scene.prepare(
+                        "acquire", new ByteWriter().i64(2).i64(scene.index).toArray(), 1));
+        return scene.id();
+    }
+
+    private static Object reported(Scene scene) {
+        return scene.prepare("finish", 0, taken(scene), 0, 1, 1, scene.id(), scene.payload());
     }
 
     private void ofTasks() {

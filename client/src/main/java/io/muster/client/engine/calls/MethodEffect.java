@@ -58,6 +58,10 @@ public enum MethodEffect {
         ACQUIRE.isOf("semaphore", "acquire");
         RENEW.isOf("semaphore", "renew");
         RELEASE.isOf("semaphore", "release");
+        READ.isOf("run:calls", "reports", "waiting", "is-taken", "status", "look");
+        ACQUIRE.isOf("run:calls", "acquire");
+        RENEW.isOf("run:calls", "renew");
+        RELEASE.isOf("run:calls", "release");
         DELETE_BARRIER.isOf("barrier", "delete");
     }
 

@@ -1,0 +1,60 @@
+package io.muster.objects.leases;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.List;
+
+/** A worker of a run, from its first request for calls until its lease ends. */
+final class Seat {
+    static final long NO_LIMIT = Long.MAX_VALUE;
+
+    static final long NOT_WAITING = -1;
+
+    private static final int HEAP_BYTES = 224;
+
+    final long lease;
+    final String worker;
+
+    /** When its platform will end it, on the group's clock. */
+    long endsAt = NO_LIMIT;
+
+    /** Whether it has made no call yet, so that no other worker would have more time. */
+    boolean isNew;
+
+    /** Its parked request for calls. */
+    long waiter = NOT_WAITING;
+
+    /** The numbers of the calls that it has taken. Another worker may have ended some. */
+    List<Long> held = List.of();
+
+    long heldSince;
+
+    Seat(long lease, String worker) {
+        this.lease = lease;
+        this.worker = worker;
+    }
+
+    static long heapBytesOf(String worker) {
+        return HEAP_BYTES + 2L * worker.length();
+    }
+
+    static Seat read(ByteReader in) {
+        Seat seat = new Seat(in.varint(), in.text());
+        seat.endsAt = in.signed();
+        seat.isNew = in.bool();
+        seat.waiter = in.signed();
+        seat.heldSince = in.signed();
+        seat.held = in.list(ByteReader::varint);
+        return seat;
+    }
+
+    void write(ByteWriter out) {
+        out.varint(lease).text(worker).signed(endsAt).bool(isNew).signed(waiter).signed(heldSince);
+        out.list(held, out::varint);
+    }
+
+    void shiftTimes(long millis) {
+        heldSince += millis;
+        endsAt = endsAt == NO_LIMIT ? NO_LIMIT : endsAt + millis;
+    }
+}

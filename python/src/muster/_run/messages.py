@@ -1,0 +1,78 @@
+"""What a driver and its workers send each other. A message begins with a key that names its sender's release."""
+
+from __future__ import annotations
+
+import hashlib
+import pickle
+from typing import Any, NamedTuple
+
+from .._release import RELEASE
+from .pickling import Parts, digest_of
+from .versions import release_of
+
+
+class Setting(NamedTuple):
+    """What many calls have in common. It is stored once, among the run's codes."""
+
+    #: The program's modules, packed, as the driver had them when it submitted the calls.
+    code: bytes
+    #: The driver's current folder and `sys.path`, and whether they are as when it opened the run.
+    folders: list[bytes]
+    are_first_folders: bool
+    has_local_workers: bool
+    #: Where large data is, and results' is to go, if not in the cluster.
+    storage: str | None
+    #: A longer pickle is stored apart.
+    inline_bytes: int
+    call_limit: float
+    duplicates: bool
+
+    def packed(self) -> tuple[str, bytes]:
+        packed = pack(self)
+        return f"{RELEASE}-{digest_of(packed)}", packed
+
+    def digest_of_call(self, pickled: Parts) -> str:
+        """A later driver finds a call's result by this."""
+        digest = hashlib.sha256()
+        for part in (*pickled, *self.folders[: self.has_local_workers]):
+            digest.update(b"%d:%b" % (len(part), part) if isinstance(part, bytes) else part[0].encode())
+        return digest.hexdigest()[:32]
+
+
+class Order(NamedTuple):
+    """One call, as a worker gets it."""
+
+    setting: str
+    pickled: Parts
+    #: cloudpickle's ids of its classes, by their names.
+    tracking_ids: dict[str, str]
+    #: Whether any later driver may reuse its result.
+    is_pure: bool
+    #: The key of an earlier worker's code. If this worker's files equal that, the call has a result and is not made.
+    question: str
+
+
+class Outcome(NamedTuple):
+    """How one call ended."""
+
+    #: The key, among the run's codes, of the modules that its worker had imported.
+    code: str
+    #: The result, or the exception if there is a traceback. It is empty if the answer to the order's question is yes.
+    pickled: Parts
+    traceback: str | None = None
+    digest: str = ""
+    is_pure: bool = False
+    storage: str | None = None
+    #: Names its large data.
+    attempt: str = ""
+
+
+def pack(message: tuple[Any, ...]) -> bytes:
+    return pickle.dumps(tuple(message), 5)
+
+
+def unpack(packed: bytes) -> tuple[Any, ...] | str:
+    """Returns the fields, or else the other release that has sent them."""
+    fields: tuple[Any, ...] = pickle.loads(packed)
+    release = release_of(fields[0])
+    return fields if release == RELEASE else release
