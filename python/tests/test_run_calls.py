@@ -1,5 +1,6 @@
 """A call on a run gives what it gives elsewhere, every future ends, and a run's room is bounded."""
 
+import contextlib
 import dataclasses
 import enum
 import os
@@ -18,7 +19,7 @@ import cloudpickle
 import joblib
 import numpy
 import pytest
-from conftest import eventually, output_of, python
+from conftest import eventually, output_of, python, running_cluster
 from joblib import Parallel, delayed
 
 import muster
@@ -197,6 +198,21 @@ def test_ten_quotas_of_arguments_pass_through_a_run(night, rows, caplog):
         if future not in cancelled:
             assert future.exception(60).args == (n,) if n % 7 == 3 else set(future.result(60)) == {2 * n}
     eventually(lambda: night._inputs.stored_bytes == 1_600_000)
+
+
+@pytest.mark.slow
+def test_a_value_that_no_empty_cluster_would_hold_is_refused_at_once(tmp_path, monkeypatch):
+    monkeypatch.setenv("MUSTER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx256m")
+    with contextlib.contextmanager(running_cluster)(tmp_path) as small:
+        rows = numpy.zeros(15_000_000)
+        with muster.Run("night", workers=1, cluster=small.nodes) as night:
+            for refused in night.share, lambda rows: night.executor.submit(len, rows):
+                with pytest.raises(muster.DidNotHappenError, match=r"can never fit in the cluster.*storage="):
+                    refused(rows)
+            assert "storage=" in str(night.executor.submit(numpy.zeros, len(rows)).exception(60))
+            assert night.executor.submit(len, night.share(rows[:3_000_000])).result() == 3_000_000
+        with muster.Run("night", workers=1, cluster=small.nodes, storage=tmp_path / "files") as night:
+            assert night.executor.submit(len, night.share(rows)).result() == len(rows)
 
 
 def test_calls_leave_room_for_the_programs_own_objects(name, monkeypatch):

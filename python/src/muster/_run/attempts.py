@@ -96,7 +96,7 @@ class Attempts:
             if order.question and self._has_code(order.question):
                 return Made(Outcome(_NO_CODE.key, []), {})
             result, code = self._call(order, drivers, run, setting.inline_bytes)
-            self._inputs.require_within_quota(result.data)
+            self._inputs.require_fitting(result.data)
         except (KeyboardInterrupt, Interruption):
             raise
         except BaseException as error:
@@ -178,7 +178,7 @@ class Attempts:
     def _pickle_failure(self, error: BaseException) -> Pickle:
         with suppress(Exception, SystemExit):
             made = ResultPickler(self._classes).pickle(error, without_signatures)
-            self._inputs.require_within_quota(made.data)
+            self._inputs.require_fitting(made.data)
             Loader(self._classes, lambda digest, _: made.data[digest]).load(made.parts)
             return made
         text = "".join(traceback.format_exception_only(type(error), error)).strip()[:_LONGEST_TRACEBACK]

@@ -146,7 +146,7 @@ def _wait_for_room(refusal: MusterError, first_refused_at: float) -> float:
     now = time.monotonic()
     if now - first_refused_at > _SECONDS_FOR_ROOM:
         message = f"{refusal.message}, and the run has waited {_SECONDS_FOR_ROOM:g} s for room"
-        raise type(refusal)(Status.FULL, message) from None
+        raise type(refusal)(Status.FULL, f"{message}. With storage=, large values need none") from None
     if math.isinf(first_refused_at):
         logging.getLogger("muster").warning("The run is waiting for room: %s", refusal.message)
     pause = min(max(_FIRST_PAUSE_SECONDS, (now - first_refused_at) / 4), _LONGEST_PAUSE_SECONDS)
@@ -164,6 +164,11 @@ def quota_of(client: Client) -> float:
             raise
         found = []
     return next((limits.quota for limits in found if limits.namespace.name == name), None) or math.inf
+
+
+def capacity_of(client: Client) -> int:
+    """The bytes that the cluster would hold if it were empty, judged by one of its nodes."""
+    return int(patiently(without_deadline(client).object("$node", "self").read, "capacity"))
 
 
 def usage_of(client: Client) -> int:

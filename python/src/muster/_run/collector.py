@@ -17,6 +17,7 @@ from .results import Kept, Results
 from .versions import other_release_error, overdue_error
 
 _LOOK_EVERY_SECONDS = 1
+_SECONDS_FOR_NEXT_CALL = 0.01
 
 
 class Collector:
@@ -41,6 +42,8 @@ class Collector:
         self._when_idle = when_idle
 
     def collect_some(self) -> None:
+        """A request for reports that went just ahead of the next call would hold that up for one commit."""
+        self._dispatch.await_sent(_SECONDS_FOR_NEXT_CALL)
         reports = self._next_reports()
         for report in reports:
             self._deliver(report)

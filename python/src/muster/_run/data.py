@@ -9,13 +9,14 @@ from typing import Any, Callable
 
 from .._errors import DidNotHappenError, Status
 from . import storage
-from .board import Board, last_of_generation, patiently, persistently, quota_of, without_deadline
+from .board import Board, capacity_of, last_of_generation, patiently, persistently, quota_of, without_deadline
 from .pickling import Parts, digest_of
 from .threads import map_on_threads
 
 _PART_BYTES = 2 << 20
 _PARTS_AT_ONCE = 8
 _SMALLEST_QUOTA_BYTES = 1 << 20
+_SMALLEST_CLUSTER_BYTES = 16 << 20
 
 
 class Store:
@@ -27,13 +28,15 @@ class Store:
         self._suffix = f"-{driver}{attempt and '-'}{attempt}"
         self._last_reader = last_of_generation(driver) if attempt else driver
 
-    def require_within_quota(self, data: Mapping[str, memoryview]) -> None:
+    def require_fitting(self, data: Mapping[str, memoryview]) -> None:
         size = 0 if self.folder else sum(map(len, data.values()))
         if size > _SMALLEST_QUOTA_BYTES and size > (quota := quota_of(self._board.client)):
-            raise DidNotHappenError(
-                Status.FULL,
-                f"{size} bytes can never fit in the namespace's quota of {quota}: raise that, or give the run storage=",
-            )
+            room = f"the namespace's quota of {quota}: raise that, or"
+        elif size > _SMALLEST_CLUSTER_BYTES and size > (capacity := capacity_of(self._board.client)):
+            room = f"the cluster, which holds {capacity}:"
+        else:
+            return
+        raise DidNotHappenError(Status.FULL, f"{size} bytes can never fit in {room} give the run storage=")
 
     def write(self, digest: str, data: memoryview) -> None:
         """Writes all or nothing. Writers that waited for room with a part written could wait for each other."""

@@ -46,6 +46,7 @@ class Dispatch:
         self._give_up = give_up
         self._has_work = threading.Condition(ledger.lock)
         self._has_sent = threading.Condition(ledger.lock)
+        self._has_numbered = threading.Condition(ledger.lock)
         self._backlog: deque[Call] = deque()
         #: By their numbers, the calls that have no outcome yet.
         self.sent: dict[int, Call] = {}
@@ -105,6 +106,11 @@ class Dispatch:
     def is_taken(self, call: Call) -> bool:
         number = call.number
         return 0 < number <= self._last_arrived and self._ask(self._board.line.is_taken, number)
+
+    def await_sent(self, seconds: float) -> None:
+        with self._ledger.lock:
+            if not self.sent:
+                self._has_numbered.wait(seconds)
 
     def retire(self, calls: list[Call]) -> None:
         with self._ledger.lock:
@@ -242,6 +248,7 @@ class Dispatch:
                 if call.sizes:
                     words.append(True)
                 words.append(call.order())
+            self._has_numbered.notify()
         return first_number, words
 
     def _free_soon(self, call: Call) -> None:

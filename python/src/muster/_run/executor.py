@@ -145,7 +145,7 @@ class Executor(concurrent.futures.Executor):
 
     def _call_of(self, function: Callable[..., Any], made: Pickle) -> Call:
         if made.data:
-            self._inputs.store.require_within_quota(made.data)
+            self._inputs.store.require_fitting(made.data)
         setting, key = self._present_setting()
         call = Call(*_identity_of(function), key, made)
         if self._inheritance.by_digest:

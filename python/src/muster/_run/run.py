@@ -142,7 +142,7 @@ class Run:
     def share(self, value: object) -> Shared:
         """Stores a large value once. Pass the result to calls in its place; a worker fetches it only once."""
         made = SharedPickler().pickle(value, large_bytes=_SHARED_APART_BYTES)
-        self._inputs.store.require_within_quota(made.data)
+        self._inputs.store.require_fitting(made.data)
         shared = Shared(made.parts, made.classes)
         shared.needs = [*made.data, *made.needs]
         self._inputs.hold(shared.needs)

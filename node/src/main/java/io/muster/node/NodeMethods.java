@@ -57,7 +57,8 @@ record NodeMethods(Node node, Replicas groups) {
         return switch (method) {
             case "status" -> Values.result(node.status().encode());
             case "map" -> Values.result(node.mapAsFound().encode());
-            case "room" -> Values.result(room());
+            case "room" -> Values.result(room(true));
+            case "capacity" -> Values.result(room(false));
             case "activity" -> Values.result(node.activity());
             case "backup-open" -> new Exports(groups).open(call.arguments());
             case "backup-fetch" -> new Exports(groups).fetch(call.arguments());
@@ -76,10 +77,10 @@ record NodeMethods(Node node, Replicas groups) {
         };
     }
 
-    /** How many more bytes the cluster would hold with the fewest replicas, if all its nodes were like this one. */
-    private long room() {
+    /** How many bytes, or how many more, the cluster would hold with the fewest replicas, if all its nodes were like this one. */
+    private long room(boolean besideItsData) {
         Pressure pressure = node.status().pressure();
-        long free = Math.max(0, pressure.stateLimitBytes() - pressure.stateBytes());
+        long free = Math.max(0, pressure.stateLimitBytes() - (besideItsData ? pressure.stateBytes() : 0));
         return free * Math.max(FEWEST_REPLICAS, node.mapAsFound().members().size()) / FEWEST_REPLICAS;
     }
 

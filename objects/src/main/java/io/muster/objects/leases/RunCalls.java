@@ -4,7 +4,7 @@ import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
-import static io.muster.objects.leases.Seat.NOT_WAITING;
+import static io.muster.objects.leases.WorkerSeat.NOT_WAITING;
 
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
@@ -82,10 +82,10 @@ public final class RunCalls extends Lessor {
     private static final int REPORT = SEAT + 1;
 
     private final Reports reports = new Reports();
-    private final Map<Long, Seat> seats = new TreeMap<>();
+    private final Map<Long, WorkerSeat> seats = new TreeMap<>();
 
     /** By their parked requests. */
-    private final NavigableMap<Long, Seat> idle = new TreeMap<>();
+    private final NavigableMap<Long, WorkerSeat> idle = new TreeMap<>();
 
     /** The leases that the call in hand has ended, until {@link #serve} has dealt with them. */
     private final List<LeaseEntry> ended = new ArrayList<>();
@@ -203,7 +203,7 @@ public final class RunCalls extends Lessor {
 
     private void dismissDriver(Context context) {
         byte[] refusal = Status.ABORTED.result(SUPERSEDED);
-        for (Seat seat : seats.values()) {
+        for (WorkerSeat seat : seats.values()) {
             endWait(seat, refusal, context);
             seat.held = List.of();
         }
@@ -291,7 +291,7 @@ public final class RunCalls extends Lessor {
         Wish wish = readWish(arguments);
         arguments.end();
         requireLease(lease);
-        Seat known = seats.get(lease);
+        WorkerSeat known = seats.get(lease);
         if (known == null || known.held.isEmpty()) {
             answerOrPark(lease, wish, call);
         } else { // Its last answer was lost.
@@ -344,7 +344,7 @@ public final class RunCalls extends Lessor {
 
     /** Returns whether all the outcomes were the first. One counts even if its worker has been thought dead. */
     private boolean finish(long lease, Progress progress, Context context) {
-        Seat seat = seats.get(lease);
+        WorkerSeat seat = seats.get(lease);
         List<RunCall> held = seat == null ? List.of() : line.findAll(seat.held);
         if (!held.isEmpty() && progress.batchSize >= 0) {
             held.get(0).function.learnBatchSize(progress.batchSize);
@@ -376,13 +376,13 @@ public final class RunCalls extends Lessor {
     private void answerOrPark(long lease, Wish wish, Invocation call) {
         boolean isStandIn = wish.before > 0;
         long waiter = isStandIn || hasCallsToGive() ? NOT_WAITING : call.park();
-        Seat seat = seats.get(lease);
+        WorkerSeat seat = seats.get(lease);
         if (seat == null) {
-            seat = keep(new Seat(lease, wish.worker));
-            call.chargeUnforeseen(Seat.heapBytesOf(wish.worker));
+            seat = keep(new WorkerSeat(lease, wish.worker));
+            call.chargeUnforeseen(WorkerSeat.heapBytesOf(wish.worker));
         }
         endWait(seat, CommonResults.NULL, call);
-        seat.endsAt = wish.millisLeft < 0 ? Seat.NO_LIMIT : call.now() + wish.millisLeft;
+        seat.endsAt = wish.millisLeft < 0 ? WorkerSeat.NO_LIMIT : call.now() + wish.millisLeft;
         seat.isNew = wish.isNew;
         RunCall first = line.first();
         if (first == null || waiter != NOT_WAITING || (isStandIn && first.number >= wish.before)) {
@@ -395,7 +395,7 @@ public final class RunCalls extends Lessor {
         call.complete(handOut(first, seat, call.now()));
     }
 
-    private void awaitCalls(Seat seat, long waiter, Invocation call) {
+    private void awaitCalls(WorkerSeat seat, long waiter, Invocation call) {
         if (waiter == NOT_WAITING) {
             call.complete(CommonResults.NULL);
         } else {
@@ -409,8 +409,8 @@ public final class RunCalls extends Lessor {
     }
 
     /** The result is {@code [NUMBER, CALL, NUMBER, CALL...]}, unless the worker should make way for one with more time. */
-    private byte[] handOut(RunCall first, Seat seat, long now) {
-        if (seat.endsAt != Seat.NO_LIMIT) {
+    private byte[] handOut(RunCall first, WorkerSeat seat, long now) {
+        if (seat.endsAt != WorkerSeat.NO_LIMIT) {
             if (seat.isNew) {
                 first.function.forgetIfLongerThan(seat.endsAt - now);
             } else if (first.outlasted > 0 || !first.function.fitsIn(seat.endsAt - now)) {
@@ -432,7 +432,7 @@ public final class RunCalls extends Lessor {
         ended.forEach(lease -> vacate(lease, context));
         ended.clear();
         for (RunCall first; !idle.isEmpty() && hasCallsToGive() && (first = line.first()) != null; ) {
-            Seat seat = idle.firstEntry().getValue();
+            WorkerSeat seat = idle.firstEntry().getValue();
             endWait(seat, handOut(first, seat, context.now()), context);
         }
         if (collector != NOT_WAITING && reports.hasAfter(reports.collected)) {
@@ -442,11 +442,11 @@ public final class RunCalls extends Lessor {
 
     /** A worker that leaves in good order holds no call by then. Any of a batch's calls may have killed it, so none is blamed. */
     private void vacate(LeaseEntry lease, Context context) {
-        Seat seat = seats.remove(lease.number());
+        WorkerSeat seat = seats.remove(lease.number());
         if (seat == null) {
             return;
         }
-        seatsHeapBytes -= Seat.heapBytesOf(seat.worker);
+        seatsHeapBytes -= WorkerSeat.heapBytesOf(seat.worker);
         endWait(seat, leaseLost().result(), context);
         deaths += seat.held.isEmpty() ? 0 : 1;
         long lastAlive = lease.expiry() > context.now() ? context.now() : lease.expiry() - LeaseCalls.TERM_MILLIS;
@@ -486,7 +486,7 @@ public final class RunCalls extends Lessor {
             return;
         }
         lookedForLateAt = now;
-        for (Seat seat : seats.values()) {
+        for (WorkerSeat seat : seats.values()) {
             RunCall call = seat.held.size() == 1 ? line.find(seat.held.get(0)) : null;
             boolean isLate = call != null && !call.isDuplicated && call.function.isLate(now - seat.heldSince);
             if (call != null && isLate && line.waiting() < idle.size()) {
@@ -496,7 +496,7 @@ public final class RunCalls extends Lessor {
         }
     }
 
-    private void endWait(Seat seat, byte[] result, Context context) {
+    private void endWait(WorkerSeat seat, byte[] result, Context context) {
         if (idle.remove(seat.waiter) != null) {
             context.wake(seat.waiter, result);
         }
@@ -527,16 +527,16 @@ public final class RunCalls extends Lessor {
                 "calls", underWay);
     }
 
-    private Seat keep(Seat seat) {
+    private WorkerSeat keep(WorkerSeat seat) {
         seats.put(seat.lease, seat);
-        seatsHeapBytes += Seat.heapBytesOf(seat.worker);
+        seatsHeapBytes += WorkerSeat.heapBytesOf(seat.worker);
         return seat;
     }
 
     /** No request for a lease ever waits. */
     @Override
     public boolean withdraw(long waiter, Context context) {
-        Seat seat = idle.remove(waiter);
+        WorkerSeat seat = idle.remove(waiter);
         if (seat != null) {
             seat.waiter = NOT_WAITING;
         } else if (collector == waiter) {
@@ -576,7 +576,7 @@ public final class RunCalls extends Lessor {
         RecordRuns records =
                 leases.save().add(TERMS, terms.varint(reports.lastSerial).varint(reports.collected));
         line.saveTo(records, FUNCTION, CALL);
-        reports.saveTo(records.addNow(SEAT, seats.values(), Seat::write), REPORT);
+        reports.saveTo(records.addNow(SEAT, seats.values(), WorkerSeat::write), REPORT);
         return records;
     }
 
@@ -590,7 +590,7 @@ public final class RunCalls extends Lessor {
                 case TERMS -> restoreTerms(part);
                 case FUNCTION -> line.restoreFunction(part);
                 case CALL -> line.restoreCall(part);
-                case SEAT -> restoreSeat(keep(Seat.read(part)));
+                case SEAT -> restoreSeat(keep(WorkerSeat.read(part)));
                 case REPORT -> reports.restore(part);
                 default -> throw RecordRuns.unknown(tag);
             }
@@ -609,7 +609,7 @@ public final class RunCalls extends Lessor {
         reports.collected = in.varint();
     }
 
-    private void restoreSeat(Seat seat) {
+    private void restoreSeat(WorkerSeat seat) {
         line.findAll(seat.held).forEach(call -> call.holders++);
         if (seat.waiter != NOT_WAITING) {
             idle.put(seat.waiter, seat);

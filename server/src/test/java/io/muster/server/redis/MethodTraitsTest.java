@@ -62,7 +62,8 @@ class MethodTraitsTest {
     @Test
     void clientsKnowWhichMethodsNeedVersion7() {
         assertThat(BuiltInTypes.all().stream()
-                        .filter(type -> !type.name().equals(LeaseCalls.RUN_CALLS)) // A Run explains that refusal itself.
+                        .filter(type ->
+                                !type.name().equals(LeaseCalls.RUN_CALLS)) // A Run explains that refusal itself.
                         .flatMap(type -> type.versions().keySet().stream().map(method -> type.name() + " " + method)))
                 .containsExactlyInAnyOrderElementsOf(BuiltInMethods.SINCE_VERSION_7);
     }

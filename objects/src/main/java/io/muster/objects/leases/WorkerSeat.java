@@ -5,7 +5,7 @@ import io.muster.protocol.ByteWriter;
 import java.util.List;
 
 /** A worker of a run, from its first request for calls until its lease ends. */
-final class Seat {
+final class WorkerSeat {
     static final long NO_LIMIT = Long.MAX_VALUE;
 
     static final long NOT_WAITING = -1;
@@ -29,7 +29,7 @@ final class Seat {
 
     long heldSince;
 
-    Seat(long lease, String worker) {
+    WorkerSeat(long lease, String worker) {
         this.lease = lease;
         this.worker = worker;
     }
@@ -38,8 +38,8 @@ final class Seat {
         return HEAP_BYTES + 2L * worker.length();
     }
 
-    static Seat read(ByteReader in) {
-        Seat seat = new Seat(in.varint(), in.text());
+    static WorkerSeat read(ByteReader in) {
+        WorkerSeat seat = new WorkerSeat(in.varint(), in.text());
         seat.endsAt = in.signed();
         seat.isNew = in.bool();
         seat.waiter = in.signed();
