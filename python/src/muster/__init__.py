@@ -55,11 +55,16 @@ __all__ = [
 ]
 
 if TYPE_CHECKING:
+    from . import launch as launch
     from ._run.run import Run as Run
 else:
 
     def __getattr__(name):
         """`Run` needs cloudpickle, and takes longer to import than all the rest."""
+        if name == "launch":
+            from importlib import import_module
+
+            return import_module("muster.launch")
         if name != "Run":
             raise AttributeError(f"module 'muster' has no attribute {name!r}")
         try:
