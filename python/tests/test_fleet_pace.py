@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from muster._fleet import launched
+from muster._fleet import launched, requests
 from muster._fleet.launcher import Launcher, ticket_of
 
 HOUR = 3600
@@ -15,13 +15,15 @@ HOUR = 3600
 class Platform:
     """Runs so many workers at once, each for `life` seconds, after a `wait` in its queue. It is their cluster too."""
 
-    def __init__(self, monkeypatch, workers, *, wait=1, life=900, room=10**6, is_fair=True):
+    def __init__(self, monkeypatch, workers, *, wait=1, life=900, room=10**6, is_fair=True, latency=0):
         self.now, self.workers, self.wait, self.life, self.room, self.is_fair = 0.0, workers, wait, life, room, is_fair
         self.queue, self.ends, self.tickets = [], [], {}
         self.accepted = self.arrivals = self.longest_queue = 0
-        at_once = SimpleNamespace(run=lambda job, *arguments: job(*arguments), join=lambda: None)
+        self.jobs = []
+        senders = SimpleNamespace(run=lambda *job: self.jobs.append((self.now + latency, *job)), join=lambda: None)
         monkeypatch.setattr(launched, "time", SimpleNamespace(monotonic=lambda: self.now))
-        monkeypatch.setattr(launched, "Senders", lambda *_: at_once)
+        for module in launched, requests:
+            monkeypatch.setattr(module, "Senders", lambda *_: senders)
         monkeypatch.setattr(launched, "atexit", SimpleNamespace(register=id, unregister=id))
 
     def open(self, launch=None):
@@ -53,6 +55,12 @@ class Platform:
                 self.tickets.pop(job[1], None)
                 self.arrivals += 1
             self.fleet.tend(calls)
+            due, self.jobs = (
+                [job for job in self.jobs if job[0] <= self.now],
+                [job for job in self.jobs if job[0] > self.now],
+            )
+            for _, job, *arguments in due:
+                job(*arguments)
             self.longest_queue = max(self.longest_queue, len(self.queue))
 
 
@@ -104,7 +112,7 @@ def test_a_platform_that_runs_a_tenth_and_refuses_the_rest_is_kept_full_and_seld
     asked, platform = [], Platform(monkeypatch, 600, life=300)
     platform.open(launch).run(910)
     assert (len(platform.ends), platform.accepted) == (60, 240)
-    assert len(asked) < 1000
+    assert len(asked) < 400
     assert 0 < len(caplog.records) <= 16
 
 
@@ -118,7 +126,27 @@ def test_a_platform_that_takes_a_hundred_a_second_gets_nearly_that(monkeypatch):
     asked, platform = [], Platform(monkeypatch, 3000)
     platform.open(launch).run(32)
     assert platform.accepted == 3000
-    assert len(asked) < 2 * 3000
+    assert len(asked) < 1.1 * 3000
+
+
+def test_a_few_refusals_among_many_launches_hardly_slow_them(monkeypatch):
+    def launch(event):
+        if dice.random() < 0.1:
+            raise OSError("try again")
+        platform.accept(event)
+
+    dice, platform = random.Random(1), Platform(monkeypatch, 6000, wait=60)
+    platform.open(launch).run(10)
+    assert platform.accepted == 6000
+
+
+@pytest.mark.parametrize("latency", [0, 2])
+def test_refusals_fail_the_run_however_long_they_take(monkeypatch, latency):
+    def launch(_):
+        raise OSError("no such queue")
+
+    with pytest.raises(BrokenExecutor, match=r"8 launches in a row .*no such queue"):
+        Platform(monkeypatch, 100, latency=latency).open(launch).run(60)
 
 
 def test_refusals_do_not_fail_a_run_whose_other_jobs_wait(monkeypatch):

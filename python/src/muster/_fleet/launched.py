@@ -20,6 +20,7 @@ from .._errors import MusterError, without_secrets
 from . import Event, pace
 from .board import Board
 from .launcher import Cause, Launcher, UsersLauncher, new_fleet_name, ticket_of
+from .requests import Answer, Requests
 from .senders import Senders
 
 _MOST_REFUSALS = 8
@@ -49,8 +50,7 @@ class _Launch:
 class LaunchedFleet:
     """Workers that a platform starts when it is asked to: perhaps late, twice or never.
 
-    Each launch has a ticket in the cluster, which its worker removes. Other threads talk to the platform, and only
-    append to `_answers` and `_false_starts`.
+    Each launch has a ticket in the cluster, which its worker removes. Other threads talk to the platform.
     """
 
     def __init__(
@@ -68,12 +68,11 @@ class LaunchedFleet:
         self._working = 0
         #: By ticket, oldest first.
         self._coming: dict[str, _Launch] = {}
-        self._answers: deque[tuple[list[str], Exception | None]] = deque()
         self._false_starts: deque[tuple[str, Cause]] = deque()
         self._after_refusal, self._after_false_start = pace.Backoff(), pace.Backoff()
         self._window, self._repeats = pace.Window(), pace.Repeats()
         self._repeats_due = 0
-        self._requests = Senders(self._launcher.most_at_once)
+        self._requests = Requests(self._launcher)
         self._chores = Senders(2)
         self._is_looking = False
         self._looked_at = self._asked_at = -math.inf
@@ -82,7 +81,6 @@ class LaunchedFleet:
         self._warns_after = pace.SECONDS_TO_COME
         self._pid = os.getpid()
         self._stopping = threading.Lock()
-        self._is_stopped = False
         atexit.register(self.stop)
 
     def tend(self, unfinished: int) -> None:
@@ -90,12 +88,11 @@ class LaunchedFleet:
             self._be_content()
             return
         # In this order. A worker takes its place, removes its ticket and counts itself, and only then can it end.
-        answers = [self._answers.popleft() for _ in range(len(self._answers))]
+        answers = self._requests.take_answers()
         false_starts = [self._false_starts.popleft() for _ in range(len(self._false_starts))]
         self._note_arrivals(must_list=bool(false_starts) or any(error for _, error in answers))
         self._note_working(self._workers - self._board.patiently(self._places.available))
-        for tickets, error in answers:
-            self._note_answer(tickets, error)
+        self._note_answers(answers)
         for ticket, cause in false_starts:
             self._fail(ticket, cause, self._after_false_start, _MOST_FALSE_STARTS)
         self._look_for_failures()
@@ -108,7 +105,7 @@ class LaunchedFleet:
         if self._pid != os.getpid():
             return
         with self._stopping:
-            was_stopped, self._is_stopped = self._is_stopped, True
+            was_stopped, self._requests.is_stopped = self._requests.is_stopped, True
             if not was_stopped and self._launcher.sees_its_queue and math.isfinite(self._asked_at):
                 self._requests.join()
                 try:
@@ -143,12 +140,18 @@ class LaunchedFleet:
         if working:
             self._be_content()
 
-    def _note_answer(self, tickets: list[str], error: Exception | None) -> None:
-        for ticket in tickets:
-            if error is not None:
-                self._fail(ticket, error, self._after_refusal, _MOST_REFUSALS)
-            elif ticket in self._coming:
-                self._accept(self._coming[ticket])
+    def _note_answers(self, answers: list[Answer]) -> None:
+        """A few refusals among many requests are no reason to slow down."""
+        refusals = sum(error is not None for _, error in answers)
+        is_throttled = self._requests.is_throttled or 2 * refusals >= len(answers)
+        for tickets, error in answers:
+            for ticket in filter(self._coming.__contains__, tickets):
+                if error is None:
+                    self._accept(self._coming[ticket])
+                elif is_throttled:
+                    self._fail(ticket, error, self._after_refusal, _MOST_REFUSALS)
+                else:
+                    self._give_up_on(ticket)
 
     def _accept(self, launch: _Launch) -> None:
         if not launch.is_accepted:
@@ -161,12 +164,14 @@ class LaunchedFleet:
         if ticket not in self._coming:  # Its worker came, and ended later.
             return
         now = time.monotonic()
-        if not backoff.fail(self._give_up_on(ticket).asked_at, now):
+        asked_at = self._give_up_on(ticket).asked_at
+        if not backoff.fail(asked_at, now):
             return
         self._window.narrow(now)
         words = without_secrets(cause if isinstance(cause, str) else f"raised {cause!r}")
-        if self._working or (backoff is self._after_refusal and self._coming):  # The platform may just be full.
-            backoff.in_a_row = 0
+        others_wait = any(other.is_accepted or other.asked_at < asked_at for other in self._coming.values())
+        if self._working or (backoff is self._after_refusal and others_wait):  # The platform may just be full.
+            backoff.in_a_row -= 1
         if backoff.in_a_row >= most:
             broken = BrokenExecutor(f"{most} launches in a row have failed, and the last {words}")
             if isinstance(cause, Exception):
@@ -189,7 +194,7 @@ class LaunchedFleet:
             try:
                 self._false_starts.extend(self._launcher.failures(event, self._name, tickets).items())
             except Exception as error:
-                if not self._is_stopped:
+                if not self._requests.is_stopped:
                     _log.warning("The run could not ask about its launches: %s", without_secrets(str(error)))
             finally:
                 self._looked_at, self._is_looking = time.monotonic(), False
@@ -249,15 +254,4 @@ class LaunchedFleet:
         for number, ticket in enumerate(tickets):
             self._coming[ticket] = _Launch(self._asked_at, is_repeat=number < self._repeats_due)
         self._repeats_due = max(0, self._repeats_due - workers)
-        for request, own in requests.items():
-            self._requests.run(self._send, event, request, own)
-
-    def _send(self, event: Event, request: str, tickets: list[str]) -> None:
-        if self._is_stopped:
-            return
-        try:
-            self._launcher.start(event, request, len(tickets))
-        except Exception as error:
-            self._answers.append((tickets, error))
-        else:
-            self._answers.append((tickets, None))
+        self._requests.send(event, requests)
