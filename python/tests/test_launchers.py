@@ -213,7 +213,7 @@ def test_a_worker_knows_the_end_of_its_job(name, slurm, monkeypatch):
     ("options", "settings", "cause"),
     [
         (["--partition=none"], {}, "invalid partition"),
-        (["--time=90"], {}, "PartitionTimeLimit"),
+        (["--time=90"], {}, "more time or resources than its partition allows"),
         ([], {"python": "/no/python"}, "/no/python: not found"),
     ],
 )
