@@ -30,6 +30,7 @@
         <include>client/target/muster-client-${project.version}.jar</include>
         <include>python/pyproject.toml</include>
         <include>python/LICENSE</include>
+        <include>python/Containerfile</include>
         <include>python/src/muster/**/*.py</include>
         <include>python/src/muster/py.typed</include>
         <include>python/src/muster.pth</include>

@@ -1,0 +1,70 @@
+# Launching workers
+
+0.6.0 took 25 s to ask for 6,000 launches. It gave a launch up after 30 s, so jobs that waited five minutes in a batch queue were submitted eight times, and then the run failed.
+All times here are from three cores of a machine that other work kept busy.
+
+## Asking quickly
+
+`python/bench/launches.py` times 6,000 launches, with the submitting of as many calls.
+
+| Design | A launch that returns at once | One of 20 ms | One of 100 ms |
+|---|---|---|---|
+| A write for each ticket, and a thread for each launch (0.6.0, measured earlier) | 25 s | | |
+| One write for each wave of tickets | 5.4 to 5.5 s | 5.2 to 6.2 | 5.1 to 5.5 |
+| And threads that start each other and stay, with 500 under way | 1.2 | 1.8 to 2.4 | 2.5 to 2.9 |
+| With 1,000 under way | 1.0 | 1.6 | 2.7 |
+
+The guess was that the writes were the whole cost. But starting a thread waits until that thread has run, which took 0.8 ms on busy cores. A fixed pool would not do, since a user's
+function may return only when its worker has. Slow launches still need hundreds of threads, whose start is what is left.
+
+Slurm and Kubernetes take up to 1,000 workers in a request. Lambda takes one, and **botocore spends 3 ms of CPU on it, so 6,000 took 18 s of CPU.** That misses the 2 s, but is three times the
+rate at which Lambda makes new sandboxes. No part of botocore's profile stands out. Signing requests ourselves would not work with a user's own client, and workers that invoke workers would need rights and a route of their own, so neither was built.
+
+With 6,000 launches awaited the driver uses 0.02 to 0.03 cores. It lists the tickets only when the count of arrivals has moved.
+
+## Late or lost
+
+Where the queue can be seen, as on Slurm and Kubernetes, nothing is guessed. Elsewhere a late launch may be waiting or lost. These were thought through, and only the last was built:
+
+| Rule | Why not |
+|---|---|
+| Never repeat | Each lost launch shrinks the fleet for good. |
+| Repeat all, with ever longer gaps | The first repeat already doubles the jobs. |
+| A launch is lost once a later one has come | Lambda backs throttled events off, so new ones always overtake. A fleet that is held to a tenth would be launched again and again. |
+| Repeat an eighth, at gaps that grow fourfold. Each repeat that comes in time earns two more. | Chosen. Four jobs that wait five minutes become six, and ten hours' wait less than doubles a fleet of eight or more. |
+
+The price is that a user's function whose workers silently never start now fails the run after a day, not four minutes. Warnings begin at 30 s, and a function that returns its process or future fails in seconds.
+Lambda hides the failure of an asynchronous invocation, so while nobody comes the launcher makes a synchronous one, of a worker that has no time to work.
+
+## Throttling
+
+The number of launches under way falls to one at a throttle, and grows by one with each acceptance. `test_fleet_pace.py` runs that in simulated time: a platform that takes 100 a second gets 3,000 within 32 s, for under a tenth more requests.
+The first version had three faults. It sent all queued requests into a throttle, half as many again as it needed. It took every refusal for a throttle, so one in ten at random slowed it to a crawl.
+And a refusal that took longer than the next launch's start always found that one under way, and so never failed the run.
+
+## The launchers
+
+They use `sbatch` and `kubectl`, which already know a site's authentication. A script or a Secret carries the event, since arguments and Jobs are public. A Job starts suspended, because its
+Secret needs the Job's id to be deleted with it. Real Slurm showed that one job's reason alternates between `PartitionTimeLimit` and `PartitionConfig`, so the error explains both in the same words.
+
+## The image
+
+Numba keys its cache by the CPU's name and features, so a cache that was filled on the builder's CPU is of no use on another. The image names `x86-64-v3`. Older releases of Numba also stamp it with the source's time,
+which an image may round, so the loops' cache uses a digest. Python's official images have no bytecode for the standard library, so the recipe compiles it.
+
+There was no container engine. The recipe's steps ran in a conda-forge environment with only the image's packages, which was then mounted read-only. From the worker's start to the **end** of a one-tree fit,
+`python/bench/cold_worker.py` took 1.05 to 1.27 s for rows in memory and 1.24 to 1.60 s for Parquet, in three runs each. A second fit on the same worker took 0.3 to 0.6 s. The files were in the page cache, and the table was local.
+The base image, pip's wheels, Lambda's runtime client, Arm and a platform's loading of the image were not tried.
+
+## Local workers
+
+A local worker spends about 0.9 s of CPU before it grows a tree: 30 ms on Python, 145 on Muster (300 without bytecode), 90 on NumPy, 320 on Numba, 110 on loading the loops and 160 on PyArrow and fsspec.
+Eight do that side by side, so a fork server would save CPU but no time, and the driver has threads and sockets, so it cannot be forked. Turning the collector off saved about 0.1 s, but most of that falls inside calls.
+Nothing was changed. Loops that load without Numba would gain the most.
+
+## Cases
+
+`lakes/lithops-recipe-is-refused` reads its recipe from `docs/runs.md`, which is now in `docs/platforms.md`, and needs Lithops, which could not be installed.
+`test_the_recipe_for_lithops_names_every_parameter_as_its_releases_before_3_9_demand` replaces it, with the check that Lithops's source makes.
+
+`test_launches_that_are_all_late_do_not_fail_a_run` started each worker only once its launch had been given up, which a fleet now seldom does. Its namesake in `test_fleet_pace.py` has every worker come after 31 s, for an hour.
