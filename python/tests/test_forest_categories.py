@@ -196,6 +196,8 @@ def test_the_features_are_logged_and_asked_of_whoever_predicts(caplog):
     assert "'id' has 0 values of its own, and 100.0% of the rows have rarer ones" in caplog.text
     with pytest.raises(ValueError, match=r"one column for each of \['id'\]"):
         model.predict(NEW[["price"]])
+    with pytest.raises(ValueError, match=r"\['price'\] must hold numbers"):
+        model.predict(NEW.assign(price="dear"))
     with pytest.raises(ValueError, match="needs a data frame"):
         model.predict([[1, "a"]])
     with pytest.raises(ValueError, match="need files, or a data frame"):

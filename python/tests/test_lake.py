@@ -356,6 +356,17 @@ def test_codes_of_which_some_are_digits_are_categories(tmp_path):
     assert read(tmp_path)["a"] == ["01", "1", "4+"]
 
 
+def test_a_mistaken_label_is_not_found_among_the_cells(tmp_path):
+    (tmp_path / "0.csv").write_text("a,b,class\n1,cork,x\n2,label,z\n3,cork,x\n")
+    with pytest.raises(ValueError, match=r"one column 'label', but its columns are \['a', 'b', 'class'\]"):
+        opened(tmp_path)
+
+
+def test_numbers_that_were_saved_as_categories_are_categories(tmp_path):
+    TABLE.astype({"a": "category"}).to_parquet(tmp_path / "0")
+    assert read(tmp_path.iterdir(), features={"town", "a"}) == {**WHOLE, "a": list("012345")}
+
+
 def test_a_shifted_row_does_not_pass_for_one_with_a_note(tmp_path):
     (tmp_path / "0.csv").write_text("a,label,note\n1,x\n2,x\n3,5,x\n")
     with pytest.raises(ValueError, match="line 4 has 3 cells, but most lines have 2"):

@@ -71,5 +71,5 @@ def test_a_doubtful_column_is_left_out_only_if_it_numbers_the_rows_of_every_shar
 
 def test_a_table_of_row_numbers_alone_is_refused(tmp_path):
     (tmp_path / "0.csv").write_text("index,label\n0,ash\n1,oak\n")
-    with pytest.warns(UserWarning, match="rename"), pytest.raises(ValueError, match="no features"):
+    with pytest.warns(UserWarning, match="features="), pytest.raises(ValueError, match="no features"):
         forest().fit([tmp_path / "0.csv"], "label")

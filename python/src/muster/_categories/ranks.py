@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from itertools import repeat
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy
 import pyarrow.compute
@@ -21,13 +21,18 @@ class Ranks(NamedTuple):
     def of(order: Order) -> Ranks:
         """A value gets further spellings: a gap has several, and pandas turns 7 into 7.0 in a column with gaps."""
         values, (of_others, *ranks) = order.vocabulary, order.ranks[:, -1].tolist()
-        by_value = dict(zip(values.to_pylist(), ranks))
-        for whole in values.filter(pyarrow.compute.match_substring_regex(values, r"^-?[0-9]+(\.0)?$")).to_pylist():
+        by_value = dict(zip(_listed(values), ranks))
+        for whole in _listed(values.filter(pyarrow.compute.match_substring_regex(values, r"^-?[0-9]+(\.0)?$"))):
             by_value.setdefault(whole[:-2] if whole.endswith(".0") else f"{whole}.0", by_value[whole])
         by_value.update(dict.fromkeys(GAPS, by_value.get(GAPS[0], of_others)))
         return Ranks(by_value, of_others)
 
     def of_rows(self, texts: Texts) -> Array:
-        ranks = map(self.by_value.get, texts.values.to_pylist(), repeat(self.of_others))
+        ranks = map(self.by_value.get, _listed(texts.values), repeat(self.of_others))
         of_rows: Array = numpy.fromiter(ranks, numpy.float32, len(texts.values))[texts.which]
         return of_rows
+
+
+def _listed(values: Any) -> list[str]:
+    """Ten times as fast as `to_pylist`."""
+    return list(values.to_numpy(zero_copy_only=False))

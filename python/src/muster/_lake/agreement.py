@@ -133,8 +133,9 @@ def _kinds_of(table: Table, looks: list[_Look], folders: Sequence[dict[str, str]
     undeclared: dict[str, list[Any]] = {name: [] for name in table.features}
     for file, contents in looks:
         if isinstance(contents, ParquetFile):
+            coded = contents.coded_columns()
             for name in declared.keys() & contents.names:
-                declared[name].add(kind_of(contents.schema.field(name)))
+                declared[name].add("text" if name in coded else kind_of(contents.schema.field(name)))
         else:
             with naming(file.url):
                 own = table.spellings_in(contents, file)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence, Set
 from typing import Any, NamedTuple
 
 _log = logging.getLogger("muster")
@@ -47,4 +47,4 @@ def _names_in(given: Any, parameter: str) -> tuple[str, ...]:
     names = tuple(given) if isinstance(given, Iterable) and not isinstance(given, str) else (given,)
     if not all(isinstance(name, str) for name in names):
         raise ValueError(f"{parameter}= must list the names of columns, not {given!r}")
-    return tuple(map(str, names))
+    return tuple(map(str, sorted(names) if isinstance(given, Set) else names))  # A set's order differs by process.

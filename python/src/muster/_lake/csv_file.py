@@ -155,11 +155,21 @@ def whole_rows_of(start: bytes) -> bytes:
 def _header_in(data: bytes, landmark: str | None) -> tuple[str, list[str], int]:
     """The separator, the names, and where the rows begin."""
     for separator in _SEPARATORS if landmark else "":
+        above: list[list[str]] = []
         for names, end in _first_rows(data, separator):
-            if _tidy(landmark or "").casefold() in map(str.casefold, names) and sum(map(bool, names)) > 1:
+            has_landmark = _tidy(landmark or "").casefold() in map(str.casefold, names) and sum(map(bool, names)) > 1
+            if has_landmark and not _is_under_a_header(names, above):
                 return separator, names, end
+            above.append(names)
     firsts = [(each, *next((row for row in _first_rows(data, each) if any(row[0])), ([], 0))) for each in _SEPARATORS]
     return max(firsts, key=lambda first: len(first[1]))
+
+
+def _is_under_a_header(cells: list[str], above: list[list[str]]) -> bool:
+    """A mistaken name, such as y, may be found among a table's cells."""
+    if not above or any(len(row) != len(cells) for row in above):
+        return False
+    return any(cell and is_number_or_gap(cell) for cell in cells) and not any(map(is_number_or_gap, above[0]))
 
 
 def _first_rows(data: bytes, separator: str) -> Iterator[tuple[list[str], int]]:

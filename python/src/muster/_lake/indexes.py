@@ -60,6 +60,6 @@ def are_row_numbers(name: str, column: Array) -> bool:
 
 def warn_of_row_numbers(names: Sequence[str]) -> None:
     warnings.warn(
-        f"the columns {list(names)} are left out, as they look like saved row numbers: rename one to train on it",
+        f"the columns {list(names)} are left out, as they look like saved row numbers: features= can keep them",
         stacklevel=2,
     )

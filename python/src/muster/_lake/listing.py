@@ -6,6 +6,7 @@ import os
 import posixpath
 import re
 from collections import Counter
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from typing import Any, NamedTuple
@@ -46,10 +47,11 @@ class _Place(NamedTuple):
         return self.system, posixpath.dirname(self.path)
 
 
-def files_in(source: object) -> list[File]:
+def files_in(source: Any) -> list[File]:
     """Of a file, a folder or a glob, or of a list of those. A folder's are in the order of their paths."""
-    given = [source] if isinstance(source, (str, os.PathLike)) else source
-    if not isinstance(given, (list, tuple)) or not given or not all(isinstance(k, (str, os.PathLike)) for k in given):
+    is_list = isinstance(source, (Sequence, Iterator)) or getattr(source, "ndim", 0) == 1
+    given = list(source) if is_list and not isinstance(source, str) else [source]
+    if not given or not all(isinstance(each, (str, os.PathLike)) for each in given):
         raise ValueError("if y names a column, X must be a file, a folder or a glob, or a list of those")
     with ExitStack() as stack, ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
         places = []

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 from collections.abc import Collection, Iterable, Sequence
 from typing import Any, Callable
 
@@ -17,6 +18,13 @@ class ParquetFile:
         self.is_empty: bool = not self._metadata.num_rows
         #: The columns that pandas says are its index.
         self.index: list[object] = (self.schema.pandas_metadata or {}).get("index_columns", [])
+
+    def coded_columns(self) -> list[str]:
+        """The dictionaries of whole numbers, such as pandas's categories. PyArrow restores only those of text."""
+        saved = (self._metadata.metadata or {}).get(b"ARROW:schema")
+        fields = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(saved))) if saved else ()
+        dictionaries = (field for field in fields if pyarrow.types.is_dictionary(field.type))
+        return [field.name for field in dictionaries if pyarrow.types.is_integer(field.type.value_type)]
 
     def spelling_of(self, name: str) -> str:
         return name

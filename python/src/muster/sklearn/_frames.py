@@ -68,12 +68,13 @@ def _matrix_of(X: Any, features: Sequence[str], categories: set[int]) -> Array:
     if not numeric:
         return numpy.zeros((len(X), len(features)), numpy.float32)
     names = [features[feature] for feature in numeric]
-    numbers: Array = check_array(
-        X.select(names) if isinstance(X, pyarrow.Table) else X[names],
-        dtype=numpy.float32,
-        ensure_all_finite="allow-nan",
-        input_name="X",
-    )
+    frame = X.select(names) if isinstance(X, pyarrow.Table) else X[names]
+    try:
+        numbers: Array = check_array(frame, dtype=numpy.float32, ensure_all_finite="allow-nan", input_name="X")
+    except (TypeError, ValueError) as error:
+        if others := [name for name in names if _kind_of(X[name]) not in ("number", "null")]:
+            raise ValueError(f"the columns {listed(others)} must hold numbers, as they did in training") from error
+        raise
     if not categories:
         return numbers
     matrix = numpy.zeros((len(numbers), len(features)), numpy.float32, order="F")

@@ -1,0 +1,95 @@
+# Categories: one column, ordered by the target
+
+## The problem
+
+A column of text was refused. Users replaced it by plain codes, which trees learn slowly, or wrote a second copy of the table with each value's mean target.
+That mean gives a rare value's label away. And whatever we do must work on a billion rows that no process holds, with one result for any cutting into files.
+
+## The options
+
+Each option fed scikit-learn's forest of 40 trees. These are the means of three seeds, on the half of each table that was held out. The real tables are from the R packages
+lme4 (InstEval), nycflights13 and modeldata. The others are generated. "Chosen" is Muster's own `fit`, by whole trees and by levels.
+
+| Table, and its measure | Plain codes | `TargetEncoder` | The whole table's means | Five folds | Chosen |
+|---|---|---|---|---|---|
+| Fraud, with 5,000 merchants and an id. Average precision | 0.086 | 0.092 | 0.056 | 0.098 | 0.096, 0.093 |
+| 20,000 values with four rows each. R² | 0.429 | 0.738 | 0.735 | 0.737 | 0.737, 0.735 |
+| 4 values that matter only beside another feature. Accuracy | 0.948 | 0.523 | 0.946 | 0.725 | 0.942, 0.943 |
+| The same with 40 values | 0.787 | 0.594 | 0.902 | 0.606 | 0.817, 0.809 |
+| InstEval's students and lecturers. R² | 0.115 | 0.153 | 0.139 | 0.157 | 0.158, 0.151 |
+| Late flights, by date, number and aircraft. Area under the ROC curve | 0.700 | 0.752 | 0.734 | 0.752 | 0.751, 0.748 |
+| Ames's house prices. R² | 0.863 | 0.866 | 0.867 | 0.864 | 0.867, 0.865 |
+| Lending Club. Area under the ROC curve | 0.711 | 0.703 | 0.701 | 0.700 | 0.708, 0.698 |
+
+How far the out-of-bag score lay above the held-out one shows the leak. On the tables of noise, chance alone moves it by about 0.01.
+
+| Table | `TargetEncoder` | The whole table's means | The same, pooling values with under 10 rows | Folds, but whole means for the 32 commonest | Chosen |
+|---|---|---|---|---|---|
+| Fraud | -0.016 | 0.944 | -0.002 | -0.015 | -0.021, -0.015 |
+| InstEval | -0.010 | 0.120 | 0.075 | -0.009 | -0.006, -0.009 |
+| Noise: 1,000 values, 10,000 rows | 0.000 | 0.198 | 0.131 | 0.000 | -0.004, 0.008 |
+| Noise: 20 values, 1,000 rows | 0.001 | 0.042 | 0.042 | 0.042 | -0.003, 0.012 |
+| 4 values that matter only beside another feature | 0.382 | -0.010 | -0.010 | -0.010 | -0.013, -0.012 |
+
+**Pooling alone does not stop the leak,** and at 10 rows it loses the table with four rows to a value (0.428). So folds do that, and only values with one row are pooled.
+
+**Folds have a fault of their own,** which `TargetEncoder` shares. If values have equal means, their folds' means interleave. A tree learns each fold's number by itself,
+and a new row's number, from the whole table, lands anywhere among them. Accuracy fell from 0.95 to 0.52 while the out-of-bag score stayed at 0.90.
+
+| Remedy | 4 values | 40 values | Why not |
+|---|---|---|---|
+| A new row takes the median of its value's folds | 0.940 | 0.686 | Trees must still learn five places for each value. |
+| The 32 commonest values use the whole table's mean | 0.946 | 0.840 | It leaks 0.04 on a small table. |
+| The 64 commonest values' effects are rounded to 2 standard errors, and ties are broken by the value | 0.944 | 0.767 | |
+| The same with 3, and all effects cut into about 128 steps | 0.944 | 0.821 | Chosen |
+| The same with 4, uncut | 0.942 | 0.782 | |
+
+Rounding uses no more than the fold's mean and the value's count, so it cannot leak. A value with no effect rounds to zero in every fold, and then acts as a plain code.
+The steps cost nothing that was measurable, and keep a column's ranks within a byte, so that neither wide bins nor finer edges are needed.
+Eleven folds scored as five did. So did a fixed shrinkage of ten rows on those tables, but an analysis of variance chooses it, since the table with four rows to a value wants about 0.25.
+
+## Many classes
+
+The wrong guess was the textbook's rule, the first principal component of the values' class shares. It puts values of different classes side by side.
+
+| Accuracy | Plain codes | First component | The classes' numbers as a target | 4 components, as columns | `TargetEncoder`, a column for each class | The class most above its share |
+|---|---|---|---|---|---|---|
+| 3 classes, decided by the value | 0.414 | 0.777 | 0.793 | 0.798 | 0.798 | 0.798 |
+| 10 classes | 0.207 | 0.354 | 0.435 | 0.682 | 0.729 | 0.729 |
+| 100 classes | 0.167 | 0.109 | 0.066 | 0.640 | 0.703 | 0.655 |
+| 5 classes, whose odds a value shifts all at once | 0.364 | 0.448 | 0.439 | 0.577 | 0.575 | 0.529 |
+| A flight's carrier | 0.991 | 0.986 | 0.980 | 0.991 | 0.992 | 0.990 |
+| modeldata's computing jobs | 0.805 | 0.813 | 0.791 | 0.805 | 0.801 | 0.808 |
+
+The last column was chosen. It gives up five points on two generated tables, and keeps one feature for each column, so `max_features`, importances and `tree_.feature` keep their meanings.
+
+## Summaries that merge
+
+- **A fold comes from the row's place.** From its contents, a table with few features would put all rows with one value and label into one fold. From the place modulo five,
+  a panel of 1,000 shops would put each shop into one. So the place is hashed, which needs the census's row counts first.
+- **Which values are kept** comes from Misra and Gries's summary. Its counts depend on the cutting once it overflows, but every value above a known share survives any cutting. So those
+  are counted again exactly, and only they are kept. Keeping the values of least hash would need no second count, but would drop a long-tailed column's commonest values.
+  A column of ids leaves no candidates, and is not counted again.
+- **The sums** are whole numbers, sparse by value, fold and class, and ten million at most.
+
+Seven million rows had a column of ids, one of 2.4 million long-tailed values and one of 30,000. From 14 files on three workers, and from one file on two workers with three kills,
+they gave the same model. The driver took 414 MB, and a worker 1 GB. A billion rows were not tried: a test merges sums to that size.
+
+## The pipeline
+
+`to_sklearn()` must pickle without Muster, and need neither pandas nor polars unless the caller uses it. scikit-learn's encoders tell `None`, NaN and pandas's `NA` apart,
+and only pandas can pickle the last. So the pipeline spells each cell with `str`, and the texts `None`, `nan` and `<NA>` are gaps everywhere.
+
+## What it costs
+
+Six trees of depth 12 on 100 features, of which 20 have 30,000 values each, as text or else as plain codes. The driver, three workers and three nodes shared three cores,
+on a machine with a load of about 100. So only the ratios count. Each was timed three times, in turns.
+
+| Rows and files | Codes, s | Text, s | Accuracy on the first file |
+|---|---|---|---|
+| 2,000 in 1 | 2.3-2.7 | 2.1-2.6 | 0.93, 0.90 |
+| A million in 8 | 8.1-10.3 | 11.6-15.6 | 0.64, 0.79 |
+| A million in 200 | 9.4-9.9 | 16.9-20.9 | 0.64, 0.79 |
+
+Most of the difference is Arrow's hashing of each row group's dictionary, once for the tally and once to look its values up. A worker keeps those look-ups, which saved two more hashings.
+A model keeps its ranks in a `dict`. Arrow's look-up hashed all 600,000 values for every prediction, and one row took 120 to 150 ms where it now takes 12 to 23.
