@@ -11,6 +11,10 @@
     <file><source>../cli/src/main/resources/node-jvm.options</source><outputDirectory>lib</outputDirectory><fileMode>0644</fileMode></file>
     <file><source>src/muster.properties</source><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
     <file><source>src/muster.service</source><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
+    <file><source>src/muster-backup.service</source><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
+    <file><source>src/muster-backup.timer</source><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
+    <file><source>src/alerts.yml</source><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
+    <file><source>src/dashboard.json</source><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
     <file><source>src/Containerfile</source><filtered>true</filtered><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
     <file><source>src/kubernetes.yaml</source><filtered>true</filtered><outputDirectory>etc</outputDirectory><fileMode>0644</fileMode></file>
   </files>

@@ -131,6 +131,7 @@ public final class Node {
     private final Inbound inbound;
     private final AtomicReference<ClusterMap> map;
     private byte[] activity = {};
+    private long lastBackupMillis;
     private Supplier<CredentialStatus> credentials = () -> CredentialStatus.NONE;
 
     private long writtenAtLastTick;
@@ -491,6 +492,15 @@ public final class Node {
     /** Says where {@link #status} finds the state of the node's credentials. */
     public void reportCredentials(Supplier<CredentialStatus> source) {
         credentials = source;
+    }
+
+    void noteBackup(long unixMillis) {
+        lastBackupMillis = unixMillis;
+    }
+
+    /** In Unix time, or 0 if no backup has been finished since the node started. */
+    public long lastBackupMillis() {
+        return lastBackupMillis;
     }
 
     byte[] activity() {

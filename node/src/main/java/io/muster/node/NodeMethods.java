@@ -29,6 +29,8 @@ record NodeMethods(Node node, Replicas groups) {
             "take a backup",
             "backup-fetch",
             "take a backup",
+            "backup-done",
+            "take a backup",
             "trust-disk",
             "vouch for a disk",
             "let-join",
@@ -62,6 +64,7 @@ record NodeMethods(Node node, Replicas groups) {
             case "activity" -> Values.result(node.activity());
             case "backup-open" -> new Exports(groups).open(call.arguments());
             case "backup-fetch" -> new Exports(groups).fetch(call.arguments());
+            case "backup-done" -> noteBackup(call.arguments());
             case "trust-disk" -> trustDisk(call.arguments());
             case "may-join" -> mayJoin(call.arguments());
             case UpgradeStep.PIN -> {
@@ -102,6 +105,14 @@ record NodeMethods(Node node, Replicas groups) {
             return Status.FAILED.result("this node is not pinned: use `muster upgrade finish`");
         }
         node.raiseCluster(roster);
+        return Values.result(null);
+    }
+
+    private byte[] noteBackup(ByteReader arguments) {
+        if (!arguments.hasMore() || !(Values.readFlat(arguments) instanceof Long millis)) {
+            throw new MalformedException("backup-done takes the backup's instant, in milliseconds of Unix time");
+        }
+        node.noteBackup(millis);
         return Values.result(null);
     }
 

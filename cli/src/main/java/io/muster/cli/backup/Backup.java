@@ -30,8 +30,8 @@ final class Backup implements AutoCloseable {
     private static final Duration PAUSE_DEADLINE = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(5);
 
-    /** The groups were paused for no longer than {@code pause}, and {@code instant} lies within that. */
-    record Taken(Instant instant, Duration pause, long objects) {}
+    /** The groups were paused for no longer than {@code pause}, and {@code instant} lies within that. The addresses are of the nodes that were up. */
+    record Taken(Instant instant, Duration pause, long objects, List<String> addresses) {}
 
     private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private final Muster muster;
@@ -69,7 +69,11 @@ final class Backup implements AutoCloseable {
             Instant instant = freeze(ranges, groups);
             Duration pause = Duration.between(began, Instant.now());
             fetchAll(writer);
-            return new Taken(instant, pause, writer.finish().objects());
+            return new Taken(
+                    instant,
+                    pause,
+                    writer.finish().objects(),
+                    view.addressesOf(List.copyOf(view.statuses().keySet())));
         }
     }
 

@@ -86,7 +86,7 @@ final class BackupFile {
             write(NO_GROUP, new byte[0]);
             out.flush();
             channel.force(true);
-            Summary summary = check(partial);
+            Summary summary = check(partial, partial.toString());
             Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
             try (FileChannel folder = FileChannel.open(file.getParent())) {
                 folder.force(true);
@@ -116,25 +116,26 @@ final class BackupFile {
         }
     }
 
-    static Summary check(Path file) throws IOException {
-        return read(file, _ -> _ -> {});
+    static Summary check(Path file, String name) throws IOException {
+        return read(file, name, _ -> _ -> {});
     }
 
     /**
-     * Hands each group's chunks to a reader of its own, and none before its frame's checksum has been checked. Throws {@link CommandFailure} at any damage.
+     * Hands each group's chunks to a reader of its own, and none before its frame's checksum has been checked. Throws {@link CommandFailure} at any damage,
+     * which calls the file by {@code name}.
      */
-    static Summary read(Path file, IntFunction<Consumer<byte[]>> readerOfGroup) throws IOException {
+    static Summary read(Path file, String name, IntFunction<Consumer<byte[]>> readerOfGroup) throws IOException {
         CRC32C checksum = new CRC32C();
         try (FileChannel channel = FileChannel.open(file)) {
             DataInputStream in = new DataInputStream(
                     new CheckedInputStream(new BufferedInputStream(Channels.newInputStream(channel)), checksum));
             if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
-                throw CommandFailure.refused(file + " is not a Muster backup");
+                throw CommandFailure.refused(name + " is not a Muster backup");
             }
             int format = in.readInt();
             if (format < OLDEST_FORMAT || format > Versions.CURRENT) {
                 throw CommandFailure.refused(
-                        file + " has format " + format + ", but this build reads formats up to " + Versions.CURRENT);
+                        name + " has format " + format + ", but this build reads formats up to " + Versions.CURRENT);
             }
             byte[] label = in.readNBytes(in.readUnsignedShort());
             long position = (long) MAGIC.length + Integer.BYTES + Short.BYTES + label.length;
@@ -144,13 +145,13 @@ final class BackupFile {
                     .max()
                     .orElse(0);
             if (groups.stream().anyMatch(group -> group.version() > Math.max(format, Versions.PREVIOUS))) {
-                throw CommandFailure.noAnswer("the cluster's version was raised while " + file + " was written");
+                throw CommandFailure.noAnswer("the cluster's version was raised while " + name + " was written");
             }
             return new Summary(new String(label, UTF_8), format, countObjects(groups), largestItemBytes);
         } catch (EOFException e) {
-            throw CommandFailure.refused(file + " is damaged: it is cut short");
+            throw CommandFailure.refused(name + " is damaged: it is cut short");
         } catch (MalformedException e) {
-            throw CommandFailure.refused(file + " is damaged: " + e.getMessage());
+            throw CommandFailure.refused(name + " is damaged: " + e.getMessage());
         }
     }
 

@@ -11,7 +11,6 @@ import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.Unpacker;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,34 +27,42 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         description = "Loads a backup into a new, empty cluster of any size. If it is interrupted, run it again.")
 public final class RestoreCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "From `muster backup` or `muster salvage`.")
-    private Path file = Path.of("");
+    @Parameters(
+            paramLabel = "FILE",
+            description = "From `muster backup` or `muster salvage`. With -, it comes from standard input.")
+    private String given = "";
 
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
     @Override
     public Integer call() throws IOException {
-        BackupFile.Summary backup = BackupFile.check(file);
+        try (BackupPlace place = BackupPlace.toRead(given)) {
+            restore(place);
+        }
+        return 0;
+    }
+
+    private void restore(BackupPlace place) throws IOException {
+        BackupFile.Summary backup = BackupFile.check(place.file, place.toString());
         try (Muster muster = cluster.client().connect()) {
-            requireVersion(muster, backup);
+            requireVersion(muster, place, backup);
             Ranges ranges = new Ranges(muster);
             List<Ranges.Answer> groups = ranges.read(0, Slots.DIRECTORY + 1, "restore-status");
             requireFit(groups, backup);
             if (groups.stream().anyMatch(RestoreCommand::isFinished)) {
                 groups.forEach(group -> ranges.change(List.of(group), "restore-finish", group.number("attempt")));
             } else {
-                load(ranges, groups, backup);
+                load(ranges, groups, place, backup);
             }
         }
         System.out.println("Restored " + backup.objects() + " objects.");
-        return 0;
     }
 
-    private void requireVersion(Muster muster, BackupFile.Summary backup) {
+    private static void requireVersion(Muster muster, BackupPlace place, BackupFile.Summary backup) {
         byte[] map = (byte[]) Objects.requireNonNull(muster.read(Operation.NODE_TYPE, "self", "map"));
         if (backup.format() > ClusterMap.decode(map).clusterVersion()) {
-            throw CommandFailure.refused(Versions.needsRaise(file.toString()));
+            throw CommandFailure.refused(Versions.needsRaise(place.toString()));
         }
     }
 
@@ -71,7 +78,8 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private void load(Ranges ranges, List<Ranges.Answer> groups, BackupFile.Summary backup) throws IOException {
+    private void load(Ranges ranges, List<Ranges.Answer> groups, BackupPlace place, BackupFile.Summary backup)
+            throws IOException {
         // Above every earlier attempt, and unlike one that another command is making now.
         long attempt = groups.stream()
                         .mapToLong(group -> group.number("attempt"))
@@ -83,9 +91,11 @@ public final class RestoreCommand implements Callable<Integer> {
             Map<Integer, Unpacker> unpackers = new TreeMap<>();
             Unpacker.Numbers numbers = new Unpacker.Numbers();
             BackupFile.Summary read = BackupFile.read(
-                    file, group -> unpackers.computeIfAbsent(group, _ -> new Unpacker(loading, spill, numbers))::add);
+                    place.file,
+                    place.toString(),
+                    group -> unpackers.computeIfAbsent(group, _ -> new Unpacker(loading, spill, numbers))::add);
             if (!read.equals(backup)) {
-                throw CommandFailure.refused(file + " changed while it was read: restore into a new cluster");
+                throw CommandFailure.refused(place + " changed while it was read: restore into a new cluster");
             }
             Unpacker.finish(unpackers.values());
             loading.flush();

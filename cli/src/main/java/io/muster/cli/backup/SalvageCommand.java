@@ -34,8 +34,8 @@ import picocli.CommandLine.Parameters;
             "Give every folder that is left, damaged and old ones too. It takes the latest copy of each group, says what may be missing, and changes nothing in the folders."
         })
 public final class SalvageCommand implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "FILE", description = "The backup to write.")
-    private Path file = Path.of("");
+    @Parameters(index = "0", paramLabel = "FILE", description = "The backup to write, or - for standard output.")
+    private String destination = "";
 
     @Parameters(
             index = "1..*",
@@ -50,14 +50,20 @@ public final class SalvageCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         // The loading code is a node's, and would log what a node does about damage.
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-        checkPaths();
+        try (BackupPlace place = BackupPlace.toWrite(destination)) {
+            checkPaths(place.file);
+            salvageTo(place);
+        }
+        return 0;
+    }
+
+    private void salvageTo(BackupPlace place) throws IOException {
         Map<String, ReadOnlyDisk> disks = new LinkedHashMap<>();
         try {
             for (Path folder : folders) {
                 disks.put(folder.toString(), new ReadOnlyDisk(folder));
             }
-            write(new Salvage(disks, states(), chosenFiles.toArray(String[]::new)));
-            return 0;
+            write(new Salvage(disks, states(), chosenFiles.toArray(String[]::new)), place);
         } catch (SalvageFailure e) {
             throw CommandFailure.refused(String.valueOf(e.getMessage()));
         } catch (OutOfMemoryError _) {
@@ -69,20 +75,19 @@ public final class SalvageCommand implements Callable<Integer> {
     }
 
     /** Also leaves out a folder that is given twice. */
-    private void checkPaths() throws IOException {
+    private void checkPaths(Path file) throws IOException {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw CommandFailure.refused(
                     file + " is not a regular file: give the backup to write first, and then the folders");
         }
-        Path destination =
-                Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+        Path parent = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
         Map<Path, Path> byRealPath = new LinkedHashMap<>();
         for (Path given : folders) {
             Path folder = folderOf(given);
             Path real = folder.toRealPath();
             if (!Files.isDirectory(real)) {
                 throw new NotDirectoryException(folder.toString());
-            } else if (destination.equals(real)) {
+            } else if (parent.equals(real)) {
                 throw CommandFailure.refused(file + " is in " + folder + ", which must stay as it is");
             }
             byRealPath.putIfAbsent(real, folder);
@@ -100,7 +105,8 @@ public final class SalvageCommand implements Callable<Integer> {
         return Objects.requireNonNull(given.toAbsolutePath().getParent());
     }
 
-    private void write(Salvage salvage) throws IOException {
+    private void write(Salvage salvage, BackupPlace place) throws IOException {
+        Path file = place.file;
         Label label = Label.salvaged(salvage.clusterId(), UUID.randomUUID().toString());
         label.requireMayReplace(file, salvage.version());
         try (BackupFile.Writer writer = new BackupFile.Writer(file, label, salvage.version())) {
@@ -113,10 +119,12 @@ public final class SalvageCommand implements Callable<Integer> {
                 }
             });
             long objects = writer.finish().objects();
-            System.out.printf(
-                    "Salvaged %d objects of cluster %s to %s (%d bytes).%n",
-                    objects, salvage.clusterId(), file, Files.size(file));
-            new SalvageReport(findings).lines().forEach(System.out::println);
+            place.deliver();
+            place.messages()
+                    .printf(
+                            "Salvaged %d objects of cluster %s to %s (%d bytes).%n",
+                            objects, salvage.clusterId(), place, Files.size(file));
+            new SalvageReport(findings).lines().forEach(place.messages()::println);
         }
     }
 

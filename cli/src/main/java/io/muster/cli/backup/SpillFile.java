@@ -11,12 +11,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 
 /** A temporary file for the results that a restore may need again, since a whole cluster's would not fit in memory. */
 final class SpillFile implements Unpacker.Spill, Closeable {
-    private final FileChannel file =
-            FileChannel.open(Files.createTempFile("muster-restore", null), READ, WRITE, DELETE_ON_CLOSE);
+    private final FileChannel file = FileChannel.open(BackupPlace.newTemporaryFile(), READ, WRITE, DELETE_ON_CLOSE);
 
     SpillFile() throws IOException {}
 

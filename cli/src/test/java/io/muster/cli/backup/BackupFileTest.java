@@ -25,7 +25,8 @@ class BackupFileTest {
         }
         byte[] before = Files.readAllBytes(file);
 
-        assertThatThrownBy(() -> BackupFile.check(file)).hasMessageContainingAll("has format 99", "formats up to");
+        assertThatThrownBy(() -> BackupFile.check(file, "nightly"))
+                .hasMessageContainingAll("has format 99", "formats up to");
         assertThat(file).hasBinaryContent(before);
     }
 

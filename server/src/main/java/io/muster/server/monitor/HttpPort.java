@@ -108,7 +108,7 @@ public final class HttpPort {
             return text(FORBIDDEN, "a run token reaches only the objects of its namespace");
         }
         if (path.equals("/metrics")) {
-            return response(OK, Metrics.CONTENT_TYPE, Metrics.scrape(monitor, page::ownClient));
+            return response(OK, Metrics.CONTENT_TYPE, Metrics.scrape(monitor, page));
         }
         if (!role.isOperator()) {
             return text(FORBIDDEN, "the status page needs the operator's token");

@@ -1,6 +1,5 @@
 package io.muster.server.monitor;
 
-import io.muster.client.Muster;
 import io.muster.node.status.Latencies;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.Pressure;
@@ -24,7 +23,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** One scrape of a node's metrics. Only round times have a user's text in a label, and their series are limited. */
@@ -35,7 +33,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static byte[] scrape(Monitor monitor, Supplier<Muster.Builder> clients) throws IOException {
+    static byte[] scrape(Monitor monitor, StatusPage page) throws IOException {
         Metrics metrics = new Metrics();
         Monitor.Look look = monitor.look();
         metrics.addTraffic(monitor.traffic());
@@ -43,15 +41,26 @@ final class Metrics {
         metrics.addVersions(look.status().versions());
         metrics.addLatencies(look.latencies());
         metrics.gauge("client_connections", "Clients' open connections.", monitor.clientConnections.getAsInt());
-        HistogramSnapshot rounds = monitor.rounds().collect(clients);
+        HistogramSnapshot rounds = monitor.rounds().collect(page::ownClient);
         metrics.registry.register((Collector) () -> rounds);
         metrics.addReplicas(look.status());
+        metrics.gauge(
+                "needs_trust_disk",
+                "1 if a group is stuck that would serve after `muster trust-disk` for this node.",
+                needsTrust(look, page) ? 1 : 0);
         JvmMemoryMetrics.builder().register(metrics.registry);
         JvmGarbageCollectorMetrics.builder().register(metrics.registry);
         ProcessMetrics.builder().register(metrics.registry);
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(out, metrics.registry.scrape());
         return out.toByteArray();
+    }
+
+    /** Only the whole cluster can tell, so it is asked only while a replica here has no primary. */
+    private static boolean needsTrust(Monitor.Look look, StatusPage page) {
+        NodeStatus own = look.status();
+        return own.replicas().stream().anyMatch(replica -> replica.primary() < 0)
+                && page.askHealth(look.map()).whyNotTrustDisk(own.node()) == null;
     }
 
     private void addTraffic(Traffic traffic) {
@@ -91,6 +100,10 @@ final class Metrics {
                 pressure.heldBackCalls());
         gauge("holding_back_seconds", "For how long that has gone on without a break.", pressure.heldBackSeconds());
         status.events().forEach((event, count) -> counter(event.label() + "_total", event.description(), count));
+        gauge(
+                "last_backup_timestamp_seconds",
+                "The instant that the last backup holds, in Unix time. 0 if none was finished since the node started.",
+                look.lastBackupMillis() / 1000);
         gauge("log_bytes", "The size of the write-ahead log.", status.logBytes());
         counter("log_written_bytes_total", "Bytes added to the write-ahead log.", status.logBytesWritten());
         gauge("map_version", "The version of the cluster map that the node has.", status.mapVersion());

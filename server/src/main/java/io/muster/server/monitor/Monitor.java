@@ -37,7 +37,13 @@ public final class Monitor {
     private volatile List<HotObject> hottest = List.of();
 
     /** The node at one moment. */
-    record Look(NodeStatus status, ClusterMap map, boolean serving, boolean cutOff, Latencies latencies) {
+    record Look(
+            NodeStatus status,
+            ClusterMap map,
+            boolean serving,
+            boolean cutOff,
+            Latencies latencies,
+            long lastBackupMillis) {
         boolean isReady() {
             return whyNotReady() == null;
         }
@@ -95,8 +101,13 @@ public final class Monitor {
 
     /** Blocks, and throws if the node's thread does not answer in time. */
     Look look() {
-        Supplier<Look> look =
-                () -> new Look(node.status(), node.map(), node.isServing(), node.isCutOff(), node.latencies());
+        Supplier<Look> look = () -> new Look(
+                node.status(),
+                node.map(),
+                node.isServing(),
+                node.isCutOff(),
+                node.latencies(),
+                node.lastBackupMillis());
         return CompletableFuture.supplyAsync(look, nodeThread)
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();

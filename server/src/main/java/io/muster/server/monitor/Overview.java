@@ -6,16 +6,15 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.server.monitor.Reports.Report;
 import io.muster.state.api.HotObject;
 import io.muster.state.core.Slots;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,6 @@ record Overview(
         List<GroupRow> groups,
         List<HotRow> hottest,
         Work work) {
-
-    /** One node's answer. */
-    record Report(NodeStatus status, Activity activity) {}
 
     /** The latencies are in seconds, and null if no call was sampled. */
     record Period(
@@ -85,31 +81,18 @@ record Overview(
 
     record HotRow(@Nullable String namespace, String type, String name, long rate) {}
 
-    static Overview of(
-            ClusterMap map,
-            int node,
-            Map<Integer, Report> reports,
-            Set<Integer> blank,
-            List<long[]> history,
-            Names names,
-            Work work) {
-        Map<Integer, List<ReplicaReport>> replicas = new HashMap<>();
-        blank.forEach(id -> replicas.put(id, List.of()));
-        reports.forEach((id, report) -> replicas.put(id, report.status.replicas()));
-        ClusterHealth health = ClusterHealth.of(map, replicas)
-                .withUpgrade(NodeStatus.upgradeProblemsOf(
-                        reports.values().stream().map(Report::status).toList()));
+    static Overview of(int node, Reports reports, List<long[]> history, Names names, Work work) {
+        ClusterMap map = reports.map;
+        Map<Integer, List<ReplicaReport>> replicas = reports.replicas();
+        ClusterHealth health = reports.health();
         List<Activity> activities =
-                reports.values().stream().map(Report::activity).toList();
+                reports.byNode.values().stream().map(Report::activity).toList();
         List<NodeRow> nodes = health.nodes().stream()
                 .filter(summary -> summary.member().state() != Member.State.REMOVED)
-                .map(summary -> row(summary, reports.get(summary.member().id())))
+                .map(summary -> row(summary, reports.byNode.get(summary.member().id())))
                 .toList();
         List<String> warnings = Stream.concat(
-                        map.describeAside().stream(),
-                        NodeStatus.warningsOf(
-                                reports.values().stream().map(Report::status).toList())
-                                .stream())
+                        map.describeAside().stream(), NodeStatus.warningsOf(reports.statuses()).stream())
                 .toList();
         boolean isAnyOverQuota =
                 work.runs() != null && work.runs().rows().stream().anyMatch(Run::overQuota);
@@ -147,9 +130,10 @@ record Overview(
     private static NodeRow row(ClusterHealth.NodeSummary summary, @Nullable Report report) {
         Member member = summary.member();
         String standing = member.state().name().toLowerCase(Locale.ROOT);
-        String liveness =
-                report == null ? (summary.answered() ? "blank" : "down") : report.status.full() ? "full" : "up";
-        List<long[]> periods = report == null ? List.of() : report.activity.periods();
+        String liveness = report == null
+                ? (summary.answered() ? "blank" : "down")
+                : report.status().full() ? "full" : "up";
+        List<long[]> periods = report == null ? List.of() : report.activity().periods();
         return new NodeRow(
                 member.id(),
                 member.address(),
@@ -160,7 +144,7 @@ record Overview(
                 summary.primaries(),
                 report == null
                         ? null
-                        : report.status.replicas().stream()
+                        : report.status().replicas().stream()
                                 .mapToLong(ReplicaReport::bytes)
                                 .sum(),
                 periods.isEmpty() ? null : Period.of(periods.getFirst()));

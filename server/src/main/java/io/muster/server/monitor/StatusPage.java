@@ -3,21 +3,13 @@ package io.muster.server.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.Muster;
-import io.muster.client.MusterException;
-import io.muster.node.status.NodeStatus;
-import io.muster.placement.directory.Joining;
+import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
-import io.muster.placement.map.Member;
-import io.muster.protocol.Operation;
-import io.muster.server.net.BlankNodes;
 import io.muster.server.text.JsonText;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -55,38 +47,26 @@ final class StatusPage {
         Monitor.Look look = monitor.look();
         ClusterMap map = look.map();
         int self = look.status().node();
-        Map<Integer, Overview.Report> reports = new ConcurrentHashMap<>();
-        Set<Integer> blank = ConcurrentHashMap.newKeySet();
+        Reports reports = new Reports(map);
         Names names = new Names();
         Work work;
         try (Muster muster = ownClient().build();
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Member member : map.members()) {
-                if (member.state() != Member.State.REMOVED) {
-                    threads.execute(() -> ask(member, map.clusterId(), reports, blank));
-                }
-            }
+            reports.askAll(threads, this::clientOf);
             work = Work.ask(muster, map, names, search);
         }
         Map<Integer, List<long[]>> periods = new HashMap<>();
-        reports.forEach((node, report) -> periods.put(node, report.activity().periods()));
-        return Overview.of(map, self, reports, blank, history.sum(periods, System.nanoTime()), names, work);
+        reports.byNode.forEach(
+                (node, report) -> periods.put(node, report.activity().periods()));
+        return Overview.of(self, reports, history.sum(periods, System.nanoTime()), names, work);
     }
 
-    /** The page matters most when something is down, and it shows what did not answer. */
-    private void ask(Member member, String clusterId, Map<Integer, Overview.Report> reports, Set<Integer> blank) {
-        try (Muster node = clientOf(member.address()).build()) {
-            NodeStatus status = NodeStatus.decode(read(node, "status"));
-            byte[] activity = read(node, "activity");
-            if (status.node() == member.id()
-                    && clusterId.equals(node.clusterId().orElse(null))) {
-                reports.put(member.id(), new Overview.Report(status, Activity.decode(activity)));
-            }
-        } catch (MusterException e) {
-            if (BlankNodes.caused(e)) {
-                blank.add(member.id());
-            }
+    ClusterHealth askHealth(ClusterMap map) {
+        Reports reports = new Reports(map);
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            reports.askAll(threads, this::clientOf);
         }
+        return reports.health();
     }
 
     /** A client of this node, for a quick question. */
@@ -96,9 +76,5 @@ final class StatusPage {
 
     private Muster.Builder clientOf(String address) {
         return operators.get().addresses(address).pinned().deadline(PATIENCE);
-    }
-
-    private static byte[] read(Muster node, String method) {
-        return (byte[]) Objects.requireNonNull(node.read(Operation.NODE_TYPE, Joining.NAME, method));
     }
 }

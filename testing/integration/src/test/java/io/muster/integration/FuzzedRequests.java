@@ -34,7 +34,7 @@ final class FuzzedRequests {
             "checkpoint - store load save get",
             "@redis - run peek",
             "$turns - begin take-over check-eras expect-eras",
-            "$node - status map activity backup-open backup-fetch may-join",
+            "$node - status map activity backup-open backup-fetch backup-done may-join",
             "$range 0 usage clients list waiting rounds types jar $floor $raise-floor",
             "$namespaces all create find resolve list renew");
 

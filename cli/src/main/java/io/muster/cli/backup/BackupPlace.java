@@ -1,0 +1,94 @@
+package io.muster.cli.backup;
+
+import io.muster.cli.common.CommandFailure;
+import java.io.Closeable;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * The file that a command is given, or a standard stream if that is "-". A stream passes through a temporary file: so a
+ * backup is checked whole before its first byte is used, and a slow uploader keeps no snapshot open on a node.
+ */
+final class BackupPlace implements Closeable {
+    private static final Pattern URL = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://.*");
+    private static final String STREAM = "-";
+
+    final Path file;
+    private final String name;
+    private final boolean isStream;
+
+    private BackupPlace(String given, String stream) throws IOException {
+        if (URL.matcher(given).matches()) {
+            throw CommandFailure.refused(
+                    given + " is a URL. Give - in its place, and use a pipe to or from the storage's own command");
+        }
+        isStream = given.equals(STREAM);
+        if (isStream && System.console() != null) {
+            throw CommandFailure.refused(stream + " is a terminal: use a pipe, or give a file");
+        }
+        name = isStream ? stream : given;
+        file = isStream ? newTemporaryFile() : Path.of(given);
+    }
+
+    static BackupPlace toWrite(String given) throws IOException {
+        return new BackupPlace(given, "standard output");
+    }
+
+    static BackupPlace toRead(String given) throws IOException {
+        BackupPlace place = new BackupPlace(given, "standard input");
+        if (place.isStream) {
+            try (OutputStream copy = Files.newOutputStream(place.file)) {
+                System.in.transferTo(copy);
+            } catch (IOException e) {
+                throw CommandFailure.refused("cannot copy standard input to " + place.file + ": " + e.getMessage());
+            }
+        }
+        return place;
+    }
+
+    /** Only its owner can read it. Java by itself ignores TMPDIR. */
+    static Path newTemporaryFile() throws IOException {
+        String chosen = Objects.requireNonNullElse(System.getenv("TMPDIR"), "");
+        Path file = Files.createTempFile(
+                chosen.isEmpty() ? PathUtils.getTempDirectory() : Path.of(chosen), "muster-backup", null);
+        file.toFile().deleteOnExit(); // Ctrl-C skips close().
+        return file;
+    }
+
+    /** Passes on the finished backup. */
+    void deliver() throws IOException {
+        if (isStream) {
+            // System.out would hide a broken pipe.
+            try (OutputStream out = new FileOutputStream(FileDescriptor.out)) {
+                Files.copy(file, out);
+            } catch (IOException e) {
+                throw CommandFailure.refused("standard output did not take the whole backup: " + e.getMessage());
+            }
+        }
+    }
+
+    /** Where a command that writes the backup can talk to its user. */
+    PrintStream messages() {
+        return isStream ? System.err : System.out;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (isStream) {
+            Files.delete(file);
+        }
+    }
+}

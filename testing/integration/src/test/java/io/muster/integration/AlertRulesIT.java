@@ -1,0 +1,37 @@
+package io.muster.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.cli.common.Json;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The alert rules and the dashboard that the archive ships, as Prometheus reads them. */
+class AlertRulesIT {
+    static final Path ALERTS = Path.of("../../distribution/src/alerts.yml");
+    static final Path DASHBOARD = Path.of("../../distribution/src/dashboard.json");
+
+    @Test
+    void eachRuleFiresWhenItShould() throws Exception {
+        Tools.require("promtool", "--version");
+        assertThat(Manual.run("promtool", "test", "rules", "src/test/resources/alerts-test.yml"))
+                .contains("SUCCESS");
+    }
+
+    @Test
+    void prometheusUnderstandsTheDashboardsQueries(@TempDir Path scratch) throws Exception {
+        Tools.require("promtool", "--version");
+        List<Map<String, String>> rules = Json.MAPPER.readTree(DASHBOARD.toFile()).findValuesAsText("expr").stream()
+                .map(query -> Map.of("record", "panel", "expr", query.replace("$__rate_interval", "1m")))
+                .toList();
+        Path file = scratch.resolve("panels.json");
+        Json.MAPPER.writeValue(file.toFile(), Map.of("groups", List.of(Map.of("name", "panels", "rules", rules))));
+
+        assertThat(rules).isNotEmpty();
+        assertThat(Manual.run("promtool", "check", "rules", "--lint=none", file.toString()))
+                .contains("SUCCESS: " + rules.size() + " rules");
+    }
+}
