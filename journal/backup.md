@@ -39,3 +39,12 @@ simply waits again.
 
 Pieces overwrite, so a second attempt needs no wipe. No group opens until all are loaded, so one that is open proves the
 data whole, and a rerun then only opens the rest. That proof is why a cluster can be restored into only once.
+
+## Pipes
+
+| Option | Outcome |
+|---|---|
+| Write frames to standard output as they are fetched | Rejected on paper. A failover or a move spoils an attempt, and bytes that have left cannot be taken back. A slow uploader would also keep every group's snapshot open, and the stream could not be read back first. |
+| **Pass the stream through a temporary file** | Built. It needs local room for the backup. A restore needs that in any case, since it checks the whole before it changes anything, and reads a large value's slices twice. |
+
+The time of the last backup is told to each node, and kept only in memory. Logging it would have needed a new field in a snapshot, for something that Prometheus remembers anyway.

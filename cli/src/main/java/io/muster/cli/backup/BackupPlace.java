@@ -2,6 +2,7 @@ package io.muster.cli.backup;
 
 import io.muster.cli.common.CommandFailure;
 import java.io.Closeable;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -31,7 +32,8 @@ final class BackupPlace implements Closeable {
                     given + " is a URL. Give - in its place, and use a pipe to or from the storage's own command");
         }
         isStream = given.equals(STREAM);
-        if (isStream && System.console() != null) {
+        Console console = System.console();
+        if (isStream && console != null && console.isTerminal()) {
             throw CommandFailure.refused(stream + " is a terminal: use a pipe, or give a file");
         }
         name = isStream ? stream : given;
