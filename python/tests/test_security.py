@@ -192,6 +192,21 @@ def test_a_wait_ends_when_its_token_is_withdrawn(secured, worker, monkeypatch):
             wait.result(60)
 
 
+def test_a_tenant_has_runs_under_its_prefix(secured):
+    command("secure", secured.folder / "credentials", "--tenant", "vision-", "--quota", "64MiB")
+    folder = secured.folder / "credentials" / "tenant-vision"
+
+    def is_admitted(node):
+        with contextlib.suppress(muster.MusterError), muster.Client(node, credentials=folder) as client:
+            return client.namespaces.all() == []
+
+    eventually(lambda: all(map(is_admitted, secured.nodes)))
+    with muster.Run("vision-night", 2, cluster=secured.nodes, credentials=folder) as run:
+        assert list(run.executor.map(abs, [-1, -2, -3])) == [1, 2, 3]
+    with pytest.raises(muster.MusterError, match="begin with vision-"):
+        muster.Run("speech-night", 1, cluster=secured.nodes, credentials=folder)
+
+
 def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured, worker):
     def secrets():
         import sys

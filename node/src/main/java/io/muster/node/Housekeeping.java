@@ -14,7 +14,9 @@ import io.muster.placement.map.LocalNode;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.storage.Store;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The node, as its housekeeper sees it. */
 record Housekeeping(
@@ -26,7 +28,8 @@ record Housekeeping(
         Replicas groups,
         Store store,
         SystemCalls systemCalls,
-        Consumer<ClusterMap> onNewMap)
+        Consumer<ClusterMap> onNewMap,
+        Supplier<Map<String, Long>> quotasOfTenants)
         implements LocalNode {
 
     @Override
@@ -37,6 +40,11 @@ record Housekeeping(
     @Override
     public long limitBytes() {
         return settings.stateBytes();
+    }
+
+    @Override
+    public Map<String, Long> tenantQuotas() {
+        return quotasOfTenants.get();
     }
 
     @Override

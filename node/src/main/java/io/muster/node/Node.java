@@ -62,6 +62,7 @@ import io.muster.storage.Store;
 import io.muster.storage.compat.UpgradedFrom;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -132,6 +133,7 @@ public final class Node {
     private final AtomicReference<ClusterMap> map;
     private byte[] activity = {};
     private long lastBackupMillis;
+    private Supplier<Map<String, Long>> tenantQuotas = Map::of;
     private Supplier<CredentialStatus> credentials = () -> CredentialStatus.NONE;
 
     private long writtenAtLastTick;
@@ -269,7 +271,16 @@ public final class Node {
         readiness.open();
         housekeeper = new Housekeeper(
                 new Housekeeping(
-                        id, settings, clock, peers, epochs, groups, outside.store(), systemCalls, this::useMap),
+                        id,
+                        settings,
+                        clock,
+                        peers,
+                        epochs,
+                        groups,
+                        outside.store(),
+                        systemCalls,
+                        this::useMap,
+                        this::tenantQuotas),
                 map(),
                 settings.housekeeping(),
                 outside.random(),
@@ -492,6 +503,15 @@ public final class Node {
     /** Says where {@link #status} finds the state of the node's credentials. */
     public void reportCredentials(Supplier<CredentialStatus> source) {
         credentials = source;
+    }
+
+    /** Says where to find the bytes that all the namespaces with each prefix may hold together. */
+    public void enforceTenantQuotas(Supplier<Map<String, Long>> source) {
+        tenantQuotas = source;
+    }
+
+    private Map<String, Long> tenantQuotas() {
+        return version().isRaised() ? tenantQuotas.get() : Map.of();
     }
 
     void noteBackup(long unixMillis) {

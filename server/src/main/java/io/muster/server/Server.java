@@ -108,6 +108,7 @@ public final class Server implements PeerNetwork.Receiver {
                         .withGraceMillis(settings.repairAfter().toMillis()));
         node = new Node(identity, folder.contents(), nodeSettings, environment);
         node.reportCredentials(security::status);
+        node.enforceTenantQuotas(security::tenantQuotas);
         if (settings.staysAlone()) {
             node.stayAlone();
         }

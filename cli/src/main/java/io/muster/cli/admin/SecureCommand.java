@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,12 +35,31 @@ public final class SecureCommand implements Callable<Integer> {
     @Option(names = "--renew", description = "Replaces only the nodes' certificate and key, in an existing DIR.")
     private boolean renew;
 
+    @Option(
+            names = "--tenant",
+            paramLabel = "PREFIX",
+            description = "Adds a token to an existing DIR, which reaches only the namespaces whose names begin so.")
+    private @Nullable String tenant;
+
+    @Option(
+            names = "--quota",
+            paramLabel = "SIZE",
+            description = "What that tenant's namespaces may hold together, such as 8GiB. Default: no limit.")
+    private @Nullable String quota;
+
+    @Option(names = "--monitor", description = "Adds a token to an existing DIR, which only looks at the cluster.")
+    private boolean monitor;
+
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
         if (life.toSeconds() < 1 || life.compareTo(CredentialsFolder.USUAL_LIFE) > 0) {
             throw CommandFailure.wrongUsage("--valid-for must be from 1s to 3650d");
         }
         CredentialsFolder folder = new CredentialsFolder(directory);
+        CommandFailure.requireUsage(quota == null || tenant != null, "--quota needs --tenant");
+        if (monitor || tenant != null) {
+            return addLimitedToken(folder);
+        }
         if (folder.exists() != renew) {
             throw CommandFailure.refused(
                     renew
@@ -65,6 +85,26 @@ public final class SecureCommand implements Callable<Integer> {
             return 0;
         } catch (IllegalArgumentException e) {
             throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private int addLimitedToken(CredentialsFolder folder) throws IOException {
+        CommandFailure.requireUsage(
+                !renew && hosts.isEmpty() && monitor != (tenant != null),
+                "give --tenant or --monitor by itself, without --renew and --hosts");
+        if (!folder.exists()) {
+            throw CommandFailure.refused(
+                    directory + " holds no credentials: run `muster secure " + directory + "` first");
+        }
+        try {
+            Path holder = tenant == null ? folder.addMonitor() : folder.addTenant(tenant, quota);
+            System.out.print("""
+                    Copy to every node:  %s  (it is taken up as the node runs)
+                    Give to its holder:  %s  (MUSTER_CREDENTIALS=FOLDER)
+                    """.formatted(folder.limitedTokens(), holder));
+            return 0;
+        } catch (GeneralSecurityException e) {
+            throw CommandFailure.refused("nothing was added: " + e.getMessage());
         }
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -32,8 +33,7 @@ final class BackupPlace implements Closeable {
                     given + " is a URL. Give - in its place, and use a pipe to or from the storage's own command");
         }
         isStream = given.equals(STREAM);
-        Console console = System.console();
-        if (isStream && console != null && console.isTerminal()) {
+        if (isStream && Stream.ofNullable(System.console()).anyMatch(Console::isTerminal)) {
             throw CommandFailure.refused(stream + " is a terminal: use a pipe, or give a file");
         }
         name = isStream ? stream : given;

@@ -14,6 +14,7 @@ import io.muster.client.Namespaces;
 import io.muster.protocol.CallHeader;
 import io.muster.server.monitor.NamespaceUsage;
 import io.muster.server.monitor.Ranges;
+import io.muster.server.text.SizeText;
 import io.muster.state.apply.GoneBackMethods;
 import io.muster.state.core.Slots;
 import java.time.Duration;
@@ -91,7 +92,7 @@ public final class NamespaceCommand {
         private String size() {
             return bytes == null || resultBytes == null
                     ? "size unknown"
-                    : Sizes.format(bytes) + ", of which results " + Sizes.format(resultBytes);
+                    : SizeText.format(bytes) + ", of which results " + SizeText.format(resultBytes);
         }
 
         private String life() {
@@ -100,9 +101,9 @@ public final class NamespaceCommand {
 
         private String limit() {
             if (quotaBytes == null) {
-                return "no quota";
+                return Objects.equals(overQuota, true) ? "OVER its tenant's quota" : "no quota";
             }
-            return (Objects.equals(overQuota, true) ? "OVER its quota of " : "quota ") + Sizes.format(quotaBytes);
+            return (Objects.equals(overQuota, true) ? "OVER its quota of " : "quota ") + SizeText.format(quotaBytes);
         }
     }
 

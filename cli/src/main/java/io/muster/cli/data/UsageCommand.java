@@ -3,7 +3,6 @@ package io.muster.cli.data;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.InspectionOptions;
 import io.muster.cli.common.Json;
-import io.muster.cli.common.Sizes;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
@@ -11,6 +10,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.server.monitor.Inspector;
 import io.muster.server.monitor.NamespaceUsage;
+import io.muster.server.text.SizeText;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -147,7 +147,7 @@ public final class UsageCommand implements Runnable {
     }
 
     private static void print(Holder holder, String what) {
-        String size = "%12s".formatted(Sizes.format(holder.bytes));
+        String size = "%12s".formatted(SizeText.format(holder.bytes));
         System.out.println(
                 InspectionOptions.columns(size, Objects.requireNonNullElse(holder.namespace, "(default)"), what)
                         .stripTrailing());

@@ -16,22 +16,18 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
-import io.muster.protocol.Values;
 import io.muster.protocol.Versions;
 import io.muster.state.apply.CheckedKeys;
 import io.muster.state.apply.GoneBackMethods;
 import io.muster.state.apply.Staging;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a relay passes a call on. What it lets through can be parsed by every replica. */
 final class Admission {
     private static final byte[] NODE_TYPE = Operation.NODE_TYPE.getBytes(StandardCharsets.UTF_8);
-    private static final byte[] NAMESPACES_TYPE = "$namespaces".getBytes(StandardCharsets.UTF_8);
-    private static final Set<String> NAME_LOOKUPS = Set.of("find", "resolve");
     private static final byte[] RANGE_TYPE = Operation.RANGE_TYPE.getBytes(StandardCharsets.UTF_8);
 
     private static final List<String> OPERATORS_RANGE_METHODS = List.of(
@@ -57,10 +53,12 @@ final class Admission {
     private final RelayNode home;
     private final BatcherPort ownCalls;
     private final long staleStampMillis;
+    final TenantDesk tenants;
 
     Admission(RelayNode home, BatcherPort ownCalls, long staleStampMillis) {
         this.ownCalls = ownCalls;
         this.home = home;
+        tenants = new TenantDesk(ownCalls);
         this.staleStampMillis = staleStampMillis;
     }
 
@@ -101,7 +99,7 @@ final class Admission {
         if (call.isOnlyInOldLogs() || call.isWithdrawal()) {
             return Status.MALFORMED.result("the call's header is of an earlier version's kind");
         }
-        byte[] outOfReach = refusalOfRun(call, role);
+        byte[] outOfReach = Reach.refusal(call, role, home);
         if (outOfReach != null) {
             return outOfReach;
         }
@@ -142,17 +140,6 @@ final class Admission {
         return call.kind() == CallHeader.GENERATED && needsAnotherStamp(call) ? STALE : null;
     }
 
-    private byte @Nullable [] refusalOfRun(CallView call, Role role) {
-        Role.Run run = role.run();
-        if (run != null && !run.clusterId().equals(home.clusterId())) {
-            return Status.DENIED.result("the run token is for another cluster");
-        }
-        if (run != null && !isWithin(run, call)) {
-            return Status.DENIED.result("a run token reaches only the objects of its namespace, " + run.name());
-        }
-        return null;
-    }
-
     /** A group could refuse an old stamp as expired, and would keep a future one's client until that time. */
     private boolean needsAnotherStamp(CallView call) {
         if (call.isRetry()) {
@@ -182,15 +169,28 @@ final class Admission {
     boolean tellsOthersFirst(CallView call, byte[] refusal, Role role, Runnable stuck, Consumer<byte[]> answer) {
         ByteWriter notice =
                 RefusedParty.notice(call, new String(refusal, 1, refusal.length - 1, StandardCharsets.UTF_8));
-        if (notice == null || role.isRevoked() || refusalOfRun(call, role) != null) {
+        if (notice == null || role.isRevoked() || Reach.refusal(call, role, home) != null) {
             return false;
         }
-        ownCalls.callOnce(
-                call.namespace(),
+        long namespace = call.namespace();
+        Runnable tell = () -> ownCalls.callOnce(
+                namespace,
                 CallHeader.NO_WAIT_LIMIT,
                 notice,
                 stuck,
                 told -> answer.accept(Status.of(told[0]) == Status.NOT_SENT ? told : refusal));
+        String prefix = role.prefix();
+        if (prefix == null) {
+            tell.run();
+        } else {
+            tenants.judge(namespace, prefix, stuck, outOfReach -> {
+                if (outOfReach == null) {
+                    tell.run();
+                } else {
+                    answer.accept(outOfReach);
+                }
+            });
+        }
         return true;
     }
 
@@ -200,19 +200,8 @@ final class Admission {
         return status.result("a node's heap is too short of room for a call of " + bytes + " bytes");
     }
 
-    /** Of the system's calls, a run has only its workers' turns, and those that find its namespace. */
-    private static boolean isWithin(Role.Run run, CallView call) {
-        if (!call.isSystem() || TurnCalls.include(call)) {
-            return call.namespace() == run.generation();
-        }
-        return call.isRead()
-                && call.type().is(NAMESPACES_TYPE)
-                && NAME_LOOKUPS.contains(call.method().toString())
-                && run.name().equals(Values.readFlat(call.arguments()));
-    }
-
     private static boolean isForWorkers(CallView call) {
-        return call.type().is(NAMESPACES_TYPE)
+        return Reach.isAboutNamespaces(call)
                 || (call.type().is(RANGE_TYPE)
                         && WORKERS_RANGE_METHODS.contains(call.method().toString()));
     }

@@ -79,7 +79,8 @@ final class ClientFrames implements SessionHost {
                 session.becomeShortcut();
             }
             case Frames.ERAS_WANTED -> session.tellErasBy(new EraTeller());
-            case Frames.ERA_QUESTION -> ClientQuestion.receive(relay.eraJudge, home, relay.sessions, session, in);
+            case Frames.ERA_QUESTION ->
+                ClientQuestion.receive(relay.eraJudge, relay.admission.tenants, home, relay.sessions, session, in);
             case Frames.ADDRESSES -> new MemberAddresses(home, relay.tasks, relay.sessions, session).answer(in);
             default -> throw new MalformedException("a client cannot send a frame of type " + type);
         }

@@ -61,6 +61,11 @@ public interface Connection {
         return null;
     }
 
+    /** Where it comes from, for the log. */
+    default String source() {
+        return "this machine";
+    }
+
     /** Loads what lies so many pointers away, of all that a write will use. The result means nothing. */
     default long touch(int depth) {
         return 0;

@@ -28,6 +28,9 @@ final class EraJudge {
             + " primaries since this client last called it," + " so nobody can tell whether it has gone back in time";
     static final String CANNOT_TELL = "the node could not check that a new primary has all that the last one confirmed";
 
+    /** For an asker who may close none. */
+    static final long NO_NAMESPACE = -1;
+
     private static final int TABLES_KEPT = 64;
     private static final int ROWS_KEPT = 16 << 10;
     private static final int MOST_WAITING = 1 << 16;
@@ -149,6 +152,8 @@ final class EraJudge {
             asked.asker.onTooOld();
         } else if (knowsLater && end >= asked.question.index()) {
             asked.asker.onWhole(end);
+        } else if (asked.namespace == NO_NAMESPACE) {
+            asked.asker.onLoss();
         } else {
             sweep.begin(asked.namespace, asked.question.slot(), asked.asker);
         }

@@ -270,6 +270,10 @@ public final class Session implements BulkSender {
         return Objects.requireNonNull(role);
     }
 
+    String source() {
+        return connection.source();
+    }
+
     void turnBack(long requestId, byte[] result) {
         endRequest();
         send(beginReply(buffer(), requestId, result.length), result, 0, result.length);

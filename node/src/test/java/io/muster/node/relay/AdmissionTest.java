@@ -17,6 +17,7 @@ import io.muster.state.apply.CheckedKeys;
 import io.muster.state.apply.Staging;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,32 @@ class AdmissionTest {
 
         answerTheNotice();
         assertThat(answers).containsExactly(Status.NO_ROOM);
+    }
+
+    @Test
+    void aTenantFailsARoundOnlyInItsOwnNamespace() {
+        refuse(unnamed(), "allreduce", Role.ofTenant("speech-"));
+        home.answerAll(Values.result(Map.of("vision-night", NAMESPACE)));
+        turn();
+        assertThat(answers).containsExactly(Status.DENIED);
+        assertThat(home.forwarded).isEmpty();
+
+        refuse(unnamed(), "allreduce", Role.ofTenant("vision-"));
+        answerTheNotice();
+        assertThat(answers).containsExactly(Status.DENIED, Status.FULL);
+    }
+
+    @Test
+    void aTenantIsRefusedUntilTheVersionIsRaised() {
+        CallView call = new CallView();
+        byte[] bytes = Operation.begin(unnamed(), "counter", "trees", "get").toArray();
+        call.wrap(bytes, 0, bytes.length);
+        assertThat(Reach.refusal(call, Role.ofTenant("vision-"), home)).isNull();
+
+        home.version = Versions.PREVIOUS;
+        assertThat(Reach.refusal(call, Role.ofTenant("vision-"), home))
+                .asString()
+                .contains("upgrade finish");
     }
 
     @Test

@@ -9,12 +9,14 @@ import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
 import io.muster.placement.map.Member;
+import io.muster.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** A node for one relay, whose clock the test moves and whose calls the test answers. */
 final class ScriptedHome implements RelayNode {
+    int version = Versions.CURRENT;
     final Relay relay;
 
     /** The tags of the calls that have been passed on, to a group or to the node itself. */
@@ -99,6 +101,11 @@ final class ScriptedHome implements RelayNode {
     @Override
     public int node() {
         return 0;
+    }
+
+    @Override
+    public int clusterVersion() {
+        return version;
     }
 
     @Override

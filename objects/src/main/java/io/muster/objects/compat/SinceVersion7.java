@@ -31,6 +31,11 @@ public interface SinceVersion7 {
         return isSinceVersion7();
     }
 
+    /** Before, no quota stood for a tenant's, so every one that had been set was shown. */
+    default boolean watchesTenants() {
+        return isSinceVersion7();
+    }
+
     /** Before, a full node refused a worker's report of a failed attempt, whose lease then lapsed as if the worker had died. */
     default boolean recordsFailuresWhenFull() {
         return isSinceVersion7();

@@ -42,32 +42,37 @@ import java.util.stream.Stream;
 final class NamespaceDirectory implements LiveObject {
     static final String PENDING = "$pending";
     static final String QUOTAS = "$quotas";
+    static final String WATCH = "$watch";
     static final String SEALED = "$sealed";
     static final String DROPPED = "$dropped";
     static final int MAX_NAMESPACES = 10_000;
     static final DeclaredType TYPE = new DeclaredType(
-            SystemTypes.NAMESPACES,
-            NamespaceDirectory::new,
-            Map.ofEntries(
-                    Map.entry("create", GROWS),
-                    Map.entry("find", READS),
-                    Map.entry("resolve", READS),
-                    Map.entry("list", READS),
-                    Map.entry("limits", READS),
-                    Map.entry("explain", READS),
-                    Map.entry(SystemTypes.NOTE_ROUNDS, UPDATES),
-                    Map.entry("extend", UPDATES),
-                    Map.entry("set-quota", UPDATES),
-                    Map.entry("drop", UPDATES),
-                    Map.entry(PENDING, READS),
-                    Map.entry(QUOTAS, READS),
-                    Map.entry(SEALED, UPDATES),
-                    Map.entry(DROPPED, UPDATES),
-                    Map.entry(SystemTypes.ADOPT, UPDATES),
-                    Map.entry(SystemTypes.RECONCILE, UPDATES)));
+                    SystemTypes.NAMESPACES,
+                    NamespaceDirectory::new,
+                    Map.ofEntries(
+                            Map.entry("create", GROWS),
+                            Map.entry("find", READS),
+                            Map.entry("resolve", READS),
+                            Map.entry("list", READS),
+                            Map.entry("limits", READS),
+                            Map.entry("explain", READS),
+                            Map.entry(SystemTypes.NOTE_ROUNDS, UPDATES),
+                            Map.entry("extend", UPDATES),
+                            Map.entry("set-quota", UPDATES),
+                            Map.entry("drop", UPDATES),
+                            Map.entry(PENDING, READS),
+                            Map.entry(QUOTAS, READS),
+                            Map.entry(SEALED, UPDATES),
+                            Map.entry(DROPPED, UPDATES),
+                            Map.entry(SystemTypes.ADOPT, UPDATES),
+                            Map.entry(SystemTypes.RECONCILE, UPDATES)))
+            .withMethodsSince(7, Map.of(WATCH, UPDATES));
 
     /** A quota that has been taken away. It is still watched, in case a group hears late that it was passed. */
     static final long LIFTED = Long.MAX_VALUE;
+
+    /** In place of a quota, for a namespace that is limited only by its tenant's. */
+    private static final long WATCHED = LIFTED - 1;
 
     private static final long MIN_QUOTA_BYTES = 1 << 20;
     private static final int DROPS_PER_SWEEP = 2048;
@@ -138,6 +143,7 @@ final class NamespaceDirectory implements LiveObject {
                         .map(this::pendingIn)
                         .toList()));
             case QUOTAS -> call.complete(Values.result(List.of(toArray(quotas.keySet()), toArray(quotas.values()))));
+            case WATCH -> watch(generations(in, "GENERATIONS"), call);
             case SEALED -> sealed(generations(in, "GENERATIONS"), call);
             case DROPPED -> dropped(generations(in, "GENERATIONS"), call);
             case SystemTypes.ADOPT -> adopt(in.integer("GENERATION", 1, KNOWN - 1), call);
@@ -355,6 +361,15 @@ final class NamespaceDirectory implements LiveObject {
         call.complete(Values.result(List.of(describe(found, call))));
     }
 
+    private void watch(Set<Long> generations, Invocation call) {
+        for (Namespace each : byName.values()) {
+            if (generations.contains(each.generation()) && quotas.getOrDefault(each.generation(), LIFTED) == LIFTED) {
+                quotas.put(each.generation(), WATCHED);
+            }
+        }
+        call.complete(Values.result(null));
+    }
+
     /** The name, the generation, the milliseconds left and the quota. The last two are -1 if there is no limit. */
     private List<Object> describe(Namespace namespace, Invocation call) {
         long left = namespace.expiresAt() == NEVER ? -1 : Math.max(0, namespace.expiresAt() - call.now());
@@ -363,7 +378,7 @@ final class NamespaceDirectory implements LiveObject {
                 namespace.name(),
                 namespace.generation(),
                 drops.containsKey(namespace.generation()) ? 0L : left,
-                quota == LIFTED ? -1L : quota);
+                quota == LIFTED || (quota == WATCHED && call.rules().watchesTenants()) ? -1L : quota);
     }
 
     /** Reads a name and a generation, which is 0 for whichever has the name now. */

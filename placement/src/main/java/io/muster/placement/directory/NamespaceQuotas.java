@@ -42,6 +42,7 @@ public final class NamespaceQuotas {
 
     private final LocalNode node;
     private final RepeatedCall asking;
+    private final TenantQuotas tenants;
     private final Map<Integer, Probe> probesByStart = new TreeMap<>();
     private final Map<Long, Long> totals = new HashMap<>();
     private final Map<Long, Long> resultTotals = new HashMap<>();
@@ -53,9 +54,21 @@ public final class NamespaceQuotas {
     private long periodMillis;
     private long askedAtIndex = -1;
 
+    /** A namespace's own quota or its tenant's, and what counts against that. */
+    private record Limit(long quota, long bytes, long resultBytes) {
+        long room() {
+            return quota - bytes;
+        }
+
+        Limit plus(Limit sharer) {
+            return new Limit(quota, bytes + sharer.bytes, resultBytes + sharer.resultBytes);
+        }
+    }
+
     public NamespaceQuotas(LocalNode node) {
         this.node = node;
         asking = new RepeatedCall(node, SystemTypes.NAMESPACES);
+        tenants = new TenantQuotas(node);
     }
 
     /** The generations that have quotas. */
@@ -74,6 +87,7 @@ public final class NamespaceQuotas {
                 changed = true;
             });
         }
+        tenants.tick(appliedIndex, quotas);
         if (quotas.isEmpty()) {
             return;
         }
@@ -86,14 +100,33 @@ public final class NamespaceQuotas {
     private void advance() {
         if (changed) {
             changed = false;
-            judge();
-            room = roomLeft();
+            Map<Long, Limit> limits = limits();
+            judge(limits);
+            room = roomLeft(limits);
             periodMillis = choosePeriod();
         }
         List.copyOf(probesByStart.values()).forEach(Probe::advance);
     }
 
-    private void judge() {
+    /** For each namespace, whichever leaves it less room. */
+    private Map<Long, Limit> limits() {
+        Map<Long, TenantQuotas.Pool> pools = tenants.poolsByGeneration();
+        Map<TenantQuotas.Pool, Limit> shared = new HashMap<>();
+        pools.forEach((generation, pool) -> shared.merge(pool, limitOf(generation, pool.quota()), Limit::plus));
+        Map<Long, Limit> limits = new TreeMap<>();
+        quotas.forEach((generation, quota) -> {
+            Limit own = limitOf(generation, quota);
+            Limit ofTenant = shared.get(pools.get(generation));
+            limits.put(generation, ofTenant != null && ofTenant.room() < own.room() ? ofTenant : own);
+        });
+        return limits;
+    }
+
+    private Limit limitOf(long generation, long quota) {
+        return new Limit(quota, totals.getOrDefault(generation, 0L), resultTotals.getOrDefault(generation, 0L));
+    }
+
+    private void judge(Map<Long, Limit> limits) {
         // Until every group has answered, a total is too low to clear a namespace that an earlier primary found over.
         Set<Long> presumed = probesByStart.values().stream().allMatch(probe -> probe.answered)
                 ? Set.of()
@@ -101,10 +134,10 @@ public final class NamespaceQuotas {
                         .flatMap(probe -> probe.believedOver.keySet().stream())
                         .collect(Collectors.toSet());
         SortedMap<Long, Integer> nowOver = new TreeMap<>();
-        quotas.forEach((generation, quota) -> {
-            long total = totals.getOrDefault(generation, 0L);
-            if (quota != NamespaceDirectory.LIFTED && (total > quota || presumed.contains(generation))) {
-                nowOver.put(generation, stepOf(generation, quota, total));
+        limits.forEach((generation, limit) -> {
+            long quota = limit.quota;
+            if (quota != NamespaceDirectory.LIFTED && (limit.room() < 0 || presumed.contains(generation))) {
+                nowOver.put(generation, stepOf(generation, limit));
                 if (!over.containsKey(generation)) {
                     LOG.warn("Namespace {} is over its quota of {} bytes, and may not grow", generation, quota);
                 }
@@ -116,14 +149,14 @@ public final class NamespaceQuotas {
         overruns.keySet().retainAll(over.keySet());
     }
 
-    private QuotaRoom roomLeft() {
-        Map<Long, Long> left = new HashMap<>(quotas);
-        left.values().removeIf(quota -> quota == NamespaceDirectory.LIFTED);
-        left.replaceAll((generation, quota) -> quota - totals.getOrDefault(generation, 0L));
+    private static QuotaRoom roomLeft(Map<Long, Limit> limits) {
+        Map<Long, Long> left = new HashMap<>();
+        limits.forEach((generation, limit) -> left.put(generation, limit.room()));
         return QuotaRoom.of(left);
     }
 
-    private int stepOf(long generation, long quota, long total) {
+    private int stepOf(long generation, Limit limit) {
+        long quota = limit.quota;
         Overrun overrun = overruns.compute(
                 generation, (_, known) -> known == null || known.quota != quota ? new Overrun(quota) : known);
         long silentBefore = node.nowMillis() - periodMillis - SILENT_MILLIS;
@@ -132,7 +165,7 @@ public final class NamespaceQuotas {
                 .mapToInt(probe -> probe.countedUnder.getOrDefault(generation, 0))
                 .min()
                 .orElse(0);
-        return overrun.step(total - resultTotals.getOrDefault(generation, 0L), inForce);
+        return overrun.step(limit.bytes - limit.resultBytes, inForce);
     }
 
     /** Longer in a large cluster, so that the work stays bounded: there a run also takes longer to fill the nodes. */
@@ -197,7 +230,7 @@ public final class NamespaceQuotas {
             if (end < Slots.COUNT) {
                 probesByStart.computeIfAbsent(end, Probe::new); // The group may have split.
             }
-            if (held.keySet().stream().anyMatch(this::hasJustPassedQuota)) {
+            if (hasAnyJustPassedQuota()) {
                 NamespaceQuotas.this.advance();
             }
             if (repeatedCall.isFree() && !believedRoom.equals(room)) {
@@ -206,9 +239,11 @@ public final class NamespaceQuotas {
             }
         }
 
-        private boolean hasJustPassedQuota(long generation) {
-            return totals.getOrDefault(generation, 0L) > quotas.getOrDefault(generation, NamespaceDirectory.LIFTED)
-                    && !over.containsKey(generation);
+        private boolean hasAnyJustPassedQuota() {
+            return limits().entrySet().stream()
+                    .anyMatch(limit -> limit.getValue().room() < 0
+                            && held.containsKey(limit.getKey())
+                            && !over.containsKey(limit.getKey()));
         }
 
         /** Returns the new part. */

@@ -1,6 +1,7 @@
 package io.muster.placement.map;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** What the cluster's housekeeping needs from the node that it runs in. Used on the node's own thread. */
@@ -26,6 +27,11 @@ public interface LocalNode {
 
     /** How much data this node may hold. */
     long limitBytes();
+
+    /** The bytes that all the namespaces with each prefix may hold together. None before version 7. */
+    default Map<String, Long> tenantQuotas() {
+        return Map.of();
+    }
 
     /** Whether its folder has a replica that an audit outvoted, or is about to. */
     boolean keepsOutvotedCopy();

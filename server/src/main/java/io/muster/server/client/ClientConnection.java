@@ -78,6 +78,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     private final Session session;
     private final boolean affordable;
     private final @Nullable SocketAddress localAddress;
+    private final @Nullable SocketAddress remoteAddress;
     private final FrameCredit arriving;
     private @Nullable ChannelHandlerContext context;
     private boolean channelHasQueue;
@@ -103,6 +104,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
         this.affordable = affordable;
         arriving = new FrameCredit(host.thread());
         localAddress = channel.localAddress();
+        remoteAddress = channel.remoteAddress();
         bareSocket = SocketWriter.bareSocket(channel);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
         session = open.apply(this);
@@ -324,6 +326,13 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
                         && local.getAddress().isLoopbackAddress()
                 ? NetUtil.toSocketAddressString(NetUtil.toAddressString(local.getAddress()), local.getPort())
                 : null;
+    }
+
+    @Override
+    public String source() {
+        return remoteAddress instanceof InetSocketAddress remote
+                ? NetUtil.toSocketAddressString(remote)
+                : "this machine";
     }
 
     @Override

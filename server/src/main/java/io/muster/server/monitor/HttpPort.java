@@ -107,6 +107,9 @@ public final class HttpPort {
         if (role.run() != null) {
             return text(FORBIDDEN, "a run token reaches only the objects of its namespace");
         }
+        if (role.prefix() != null) {
+            return text(FORBIDDEN, "a tenant's token reaches only its own namespaces");
+        }
         if (path.equals("/metrics")) {
             return response(OK, Metrics.CONTENT_TYPE, Metrics.scrape(monitor, page));
         }

@@ -96,6 +96,11 @@ final class RedisCaller implements Connection {
         return run == null ? CallHeader.DEFAULT_NAMESPACE : run.generation();
     }
 
+    @Override
+    public String source() {
+        return "the Redis port";
+    }
+
     /** Another caller in the same role. */
     RedisCaller sibling() {
         return sibling(new CallNumbers());

@@ -4,6 +4,7 @@ import static io.muster.client.Credentials.AUTHORITY_FILE;
 import static io.muster.client.Credentials.TOKEN_FILE;
 
 import io.muster.client.Credentials;
+import io.muster.protocol.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that secures one cluster, in a folder for each kind of holder. Only the owner can read any of it. */
 public record CredentialsFolder(Path root) {
@@ -64,9 +66,7 @@ public record CredentialsFolder(Path root) {
         NodeCertificate certificate = authority.issue(hosts, life);
         Files.createDirectories(root);
         for (Path folder : holders().toList()) {
-            Files.createDirectory(
-                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            write(folder, AUTHORITY_FILE, Pem.of(authority.certificate()));
+            createHolder(folder, Pem.of(authority.certificate()));
         }
         write(authority(), AUTHORITY_KEY_FILE, Pem.of(authority.key()));
         writeNode(certificate);
@@ -80,6 +80,45 @@ public record CredentialsFolder(Path root) {
                 Pem.readKey(authority().resolve(AUTHORITY_KEY_FILE)),
                 Pem.readCertificates(authority().resolve(AUTHORITY_FILE)).getFirst());
         writeNode(authority.issue(hosts, life));
+    }
+
+    /** Returns the folder for whatever monitors the cluster. */
+    public Path addMonitor() throws IOException, GeneralSecurityException {
+        return addLimited(LimitedTokens.MONITOR, LimitedTokens.MONITOR);
+    }
+
+    /** Returns the tenant's folder. The quota is as people type it, or null for none. */
+    public Path addTenant(String prefix, @Nullable String quota) throws IOException, GeneralSecurityException {
+        LimitedTokens.requirePrefix(prefix, "a tenant");
+        return addLimited(
+                LimitedTokens.TENANT + "-" + prefix.replaceFirst("[._-]+$", ""),
+                String.join(" ", LimitedTokens.TENANT, prefix, quota == null ? LimitedTokens.UNLIMITED : quota));
+    }
+
+    public Path limitedTokens() {
+        return node().resolve(LimitedTokens.FILE);
+    }
+
+    private Path addLimited(String name, String terms) throws IOException, GeneralSecurityException {
+        String token = Tokens.generate();
+        String earlier = Files.exists(limitedTokens()) ? TextFile.read(limitedTokens()) : "";
+        String text = (earlier.stripTrailing() + "\n" + token + " " + terms + "\n").stripLeading();
+        LimitedTokens.parse(text);
+        Path holder = root.resolve(name);
+        if (Files.exists(holder)) {
+            throw new GeneralSecurityException(
+                    holder + " exists. To change what its token may do, edit " + limitedTokens());
+        }
+        createHolder(holder, Files.readString(node().resolve(AUTHORITY_FILE)));
+        write(holder, TOKEN_FILE, token + "\n");
+        write(node(), LimitedTokens.FILE, text);
+        return holder;
+    }
+
+    private static void createHolder(Path folder, String authority) throws IOException {
+        Files.createDirectory(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        write(folder, AUTHORITY_FILE, authority);
     }
 
     private Stream<Path> holders() {

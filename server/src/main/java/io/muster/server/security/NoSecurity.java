@@ -4,6 +4,7 @@ import io.muster.client.Muster;
 import io.muster.node.relay.Role;
 import io.muster.node.status.CredentialStatus;
 import io.netty.channel.Channel;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** See {@link Security#NONE}. */
@@ -11,6 +12,11 @@ final class NoSecurity implements Security {
     @Override
     public Role roleOf(String token) {
         return Role.OPERATOR;
+    }
+
+    @Override
+    public Map<String, Long> tenantQuotas() {
+        return Map.of();
     }
 
     @Override

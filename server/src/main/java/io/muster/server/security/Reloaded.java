@@ -75,10 +75,11 @@ final class Reloaded<T> {
         }
     }
 
+    /** Whether a file may be missing is for the loader to say. */
     private static List<ByteBuffer> contents(List<Path> files) throws IOException {
         List<ByteBuffer> contents = new ArrayList<>();
         for (Path file : files) {
-            contents.add(ByteBuffer.wrap(Files.readAllBytes(file)));
+            contents.add(ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]));
         }
         return contents;
     }

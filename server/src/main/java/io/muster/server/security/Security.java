@@ -4,6 +4,7 @@ import io.muster.client.Muster;
 import io.muster.node.relay.Role;
 import io.muster.node.status.CredentialStatus;
 import io.netty.channel.Channel;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public interface Security {
     /** Null if the token is refused. */
     @Nullable
     Role roleOf(String token);
+
+    /** The bytes that all the namespaces with each prefix may hold together. */
+    Map<String, Long> tenantQuotas();
 
     /** Call it for a new connection before anything can be read from it, and write nothing until something has been. */
     void guard(Channel accepted, Port port);

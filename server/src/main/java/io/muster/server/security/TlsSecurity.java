@@ -19,6 +19,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -51,7 +52,7 @@ public final class TlsSecurity implements Security {
         contexts = new Reloaded<>("certificate", TlsContexts.filesIn(folder), _ -> TlsContexts.read(folder));
         tokens = new Reloaded<>("tokens", TokenFiles.in(folder), inUse -> TokenFiles.read(folder, inUse, withdrawn));
         own = Credentials.ofPem(
-                contexts.get().authority(), tokens.get().operators().first());
+                contexts.get().authority(), tokens.get().operators.first());
     }
 
     /**
@@ -84,7 +85,7 @@ public final class TlsSecurity implements Security {
         }
         if (renewed || !tokens.get().equals(oldTokens)) {
             own = Credentials.ofPem(
-                    contexts.get().authority(), tokens.get().operators().first());
+                    contexts.get().authority(), tokens.get().operators.first());
         }
         String warning = expiryWarning(contexts.get().expiry(), Instant.now());
         if (warning != null && !warning.equals(loggedExpiry)) {
@@ -118,7 +119,12 @@ public final class TlsSecurity implements Security {
     public @Nullable Role roleOf(String token) {
         TokenFiles files = tokens.get();
         Role role = files.roleOf(token);
-        return role == null ? null : new Role(role.rank(), role.run(), new Revocation(token, role, files));
+        return role == null ? null : role.heldBy(role.holder(), new Revocation(token, role, files));
+    }
+
+    @Override
+    public Map<String, Long> tenantQuotas() {
+        return tokens.get().tenantQuotas;
     }
 
     @Override

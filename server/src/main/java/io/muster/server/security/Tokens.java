@@ -2,8 +2,6 @@ package io.muster.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.client.Namespace;
-import io.muster.client.RunToken;
 import io.muster.protocol.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,25 +55,22 @@ final class Tokens {
     static Tokens read(Path file, @Nullable Tokens inUse) throws IOException, GeneralSecurityException {
         String text = TextFile.read(file);
         Path realPath = file.toRealPath();
-        List<String> lines = text.lines().toList();
+        List<String> lines = withoutComments(text);
         List<String> tokens = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
-            String token = COMMENT.matcher(lines.get(i).strip()).replaceFirst("");
+            String token = lines.get(i);
             if (token.isEmpty()) {
                 continue;
             }
-            if (token.length() < MIN_LENGTH
-                    || token.length() > MAX_LENGTH
-                    || !TOKEN.matcher(token).matches()) {
+            if (!isToken(token)) {
                 throw new GeneralSecurityException(
                         ("line %d of %s is neither a comment, which starts with #, nor a token:"
                                         + " %d to %d ASCII characters without spaces, as from `openssl rand -hex 32`")
                                 .formatted(i + 1, file.getFileName(), MIN_LENGTH, MAX_LENGTH));
             }
             boolean mayBeCut = i == lines.size() - 1 && text.endsWith(token) && token.length() < 2 * RANDOM_BYTES;
-            if (mayBeCut && inUse != null && inUse.realPath.equals(realPath) && !inUse.contain(token)) {
-                throw new GeneralSecurityException(
-                        "the last line of " + file.getFileName() + " may be half written: end it with a line break");
+            if (mayBeCut && inUse != null && inUse.realPath.equals(realPath) && !inUse.tokens.contains(token)) {
+                throw halfWritten(file);
             }
             tokens.add(token);
         }
@@ -85,27 +80,25 @@ final class Tokens {
         return new Tokens(tokens, realPath);
     }
 
-    /** Its time depends on the length of the offer, and not on how much of it is right. */
-    boolean contain(String offer) {
-        return isAmong(tokens, offer);
+    static List<String> withoutComments(String text) {
+        return text.lines()
+                .map(line -> COMMENT.matcher(line.strip()).replaceFirst(""))
+                .toList();
     }
 
-    private static boolean isAmong(List<String> tokens, String offer) {
-        byte[] offered = offer.getBytes(UTF_8);
-        boolean found = false;
-        for (String token : tokens) {
-            found |= MessageDigest.isEqual(offered, token.getBytes(UTF_8));
-        }
-        return found;
+    static boolean isToken(String word) {
+        return word.length() >= MIN_LENGTH
+                && word.length() <= MAX_LENGTH
+                && TOKEN.matcher(word).matches();
     }
 
-    /** Whether the offer is the run token that one of these tokens makes for the namespace. */
-    boolean signed(String offer, Namespace run) {
-        return isAmong(tokens.stream().map(token -> RunToken.derive(token, run)).toList(), offer);
+    static GeneralSecurityException halfWritten(Path file) {
+        return new GeneralSecurityException(
+                "the last line of " + file.getFileName() + " may be half written: end it with a line break");
     }
 
-    boolean overlap(Tokens others) {
-        return tokens.stream().anyMatch(others::contain);
+    static String digestOf(String text) throws GeneralSecurityException {
+        return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
     }
 
     List<String> all() {

@@ -1,18 +1,14 @@
 package io.muster.server.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,7 +96,6 @@ final class WithdrawnTokens {
 
     /** By file, so that an operator's token which is given to the workers stays withdrawn as an operator's. */
     private static String keyOf(String fileName, String token) throws GeneralSecurityException {
-        return HexFormat.of()
-                .formatHex(MessageDigest.getInstance("SHA-256").digest((fileName + " " + token).getBytes(UTF_8)));
+        return Tokens.digestOf(fileName + " " + token);
     }
 }

@@ -25,7 +25,7 @@ class TokensTest {
             Tokens tokens = read("\uFEFF" + comment + "\r\n\r\n" + LIVE + " " + comment + "\r\n");
             assertThat(tokens.first()).isEqualTo(LIVE);
             assertThat(List.of(comment, comment.strip(), RETIRED, LIVE + " " + comment, ""))
-                    .noneMatch(tokens::contain);
+                    .noneMatch(tokens.all()::contains);
         }
     }
 
@@ -50,7 +50,7 @@ class TokensTest {
     @Test
     void base64TokensAreAccepted() throws Exception {
         List<String> tokens = List.of("+4Jx/0vQm9Zk3T1s8uYw2A==", "_-Jx-0vQm9Zk3T1s8uYw2A", "a//x/0vQm9Zk3T1s8uYw2A==");
-        assertThat(tokens).allMatch(read(String.join("\n", tokens))::contain);
+        assertThat(tokens).allMatch(read(String.join("\n", tokens)).all()::contains);
     }
 
     @Test
