@@ -32,3 +32,8 @@ while the cluster was stopped, nobody would ever have lifted the block. So the l
 
 A relay writes the line before it passes the request on. Writing it with the result would lose just the drops whose node died. Keeping who asked in the directory
 would have given one place to look, but needs a new form of its state and of two calls.
+
+## What failed
+
+The limit of 1,000 namespaces was first checked against the names that the relay remembered. A listing that crossed a burst of creations then hid them, and the 1,001st passed
+in one run of two. Each creation now waits for a listing of its own time. A burst can still pass the limit by what is under way.

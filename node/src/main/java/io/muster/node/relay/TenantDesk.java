@@ -57,14 +57,8 @@ final class TenantDesk {
     boolean admits(CallView call, String prefix) {
         if (Reach.isInNamespace(call)) {
             return isKnownAs(prefix, call.namespace());
-        } else if (!creates(call)) {
-            return !Reach.listsNamespaces(call);
-        } else if (!hasRoomFor(Reach.nameIn(call), prefix)) {
-            return false;
         }
-        names.add(Reach.nameIn(call));
-        afterListing(new Waiter(() -> {}, () -> {}, _ -> {})); // Other relays create namespaces too.
-        return true;
+        return !creates(call) && !Reach.listsNamespaces(call);
     }
 
     void judge(CallView call, String prefix, Runnable stuck, Verdict verdict) {
@@ -74,7 +68,7 @@ final class TenantDesk {
             String name = Reach.nameIn(call);
             byte[] refusal =
                     Status.TOO_LARGE.result("a tenant may have " + MOST_NAMESPACES + " namespaces; drop one first");
-            afterListing(new Waiter(stuck, () -> verdict.accept(hasRoomFor(name, prefix) ? null : refusal), verdict));
+            afterListing(new Waiter(stuck, () -> verdict.accept(takePlace(name, prefix) ? null : refusal), verdict));
         } else if (call.method().toString().equals("list")) {
             ask("list", stuck, verdict, all -> ownOf((Map<?, ?>) all, prefix));
         } else {
@@ -108,9 +102,11 @@ final class TenantDesk {
     }
 
     /** A name that exists may be a retry's, which only the directory can answer. */
-    private boolean hasRoomFor(String name, String prefix) {
-        return names.contains(name)
-                || names.subSet(prefix, prefix + Character.MAX_VALUE).size() < MOST_NAMESPACES;
+    private boolean takePlace(String name, String prefix) {
+        if (names.subSet(prefix, prefix + Character.MAX_VALUE).size() < MOST_NAMESPACES) {
+            names.add(name);
+        }
+        return names.contains(name);
     }
 
     private void afterListing(Waiter waiter) {
