@@ -5,7 +5,7 @@ import sys
 import threading
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import cloudpickle
 import pytest
@@ -167,6 +167,20 @@ def test_a_call_is_cancelled_without_the_rest_of_its_batch(night, log):
         assert results([first, last]) == ["a", "c"]
     assert log.read_text() == "ac"
     eventually(lambda: not night.executor._dispatch.sent)
+
+
+def test_a_call_cannot_be_cancelled_while_its_result_is_being_delivered(night, log, monkeypatch):
+    def retire(calls):
+        real(calls)
+        cancelling.append(pool.submit(future.cancel))
+        wait(cancelling, timeout=0.2)
+
+    cancelling, real = [], night.executor._dispatch.retire
+    monkeypatch.setattr(night.executor._dispatch, "retire", retire)
+    future = night.executor.submit(step, log, "a")
+    with ThreadPoolExecutor() as pool, workers(night):
+        eventually(lambda: cancelling)
+        assert (cancelling[0].result(60), future.result(60)) == (False, "a")
 
 
 @pytest.mark.usefixtures("patient_workers")

@@ -73,8 +73,8 @@ class Collector:
         if kept.stored and any(ending and ending.failure is not None for ending in endings):
             self._board.require_latest(self._driver)  # Or it may have failed for the data that a successor cleared.
         self._results.collected = kept.serial
-        self._dispatch.retire(calls)
-        with self._ledger.lock:
+        with self._ledger.lock:  # In one step, since a call that is neither sent nor decided can be cancelled.
+            self._dispatch.retire(calls)
             own = [(call, ending) for call, ending in zip(calls, endings) if ending and self._ledger.decide(call)]
         try:
             self._ledger.free(call for call in calls if call.is_decided)
