@@ -134,8 +134,7 @@ class Table:
             tried=numpy.empty(table.tries, numpy.int64),
             last_tried_by=numpy.full(len(table.gaps), -1),
             pairs=numpy.empty(GAP + 2, numpy.int64),
-            merits=(merits := numpy.empty(GAP + 2)),
-            merit_bits=merits.view(numpy.int64),
+            merits=numpy.empty(GAP + 2),
         )
 
 

@@ -70,7 +70,6 @@ class Room(NamedTuple):
     #: What `best_cut_of_pairs` needs.
     pairs: Array
     merits: Array
-    merit_bits: Array
 
 
 @inlined
@@ -281,7 +280,7 @@ def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Ru
             if gap == GAP and _has_pairs(cells, rule):
                 filled = room.filled[: _count_pairs(room, bins)]
                 merit, last_left, gaps_left = best_cut_of_pairs(
-                    room.pairs, filled, room.merits, room.merit_bits, rule, best
+                    room.pairs, filled, room.merits, rule, best
                 )
             else:
                 width = width or _choose_channels(room, items, rule)

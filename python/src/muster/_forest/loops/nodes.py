@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from typing import Any
 
+import numpy
 from numba import int32, int64, uint64
 
 from .compiling import compiled, inlined
@@ -177,33 +178,37 @@ def best_cut(
 
 
 @inlined
+def _as_ordered(merit: float) -> Any:
+    """Floats that are not negative sort as their bits do, and only the highest of integers is found in vectors."""
+    return numpy.float64(merit).view(numpy.int64)
+
+
+@inlined
 def best_cut_of_pairs(
-    pairs: Array, filled: Array, merits: Array, merit_bits: Array, rule: Rule, best: float
+    pairs: Array, filled: Array, merits: Array, rule: Rule, best: float
 ) -> tuple[float, int, bool]:
     """As `best_cut` on a narrow column, for two classes whose rows have no weights. It judges several cuts at once.
 
     A pair counts all draws in its low 32 bits, and the second class's above. There is one for the bins up to each
-    filled one. `merits` is room, and `merit_bits` is the same room as integers.
+    filled one. `merits` is room.
     """
     last_left, gaps_left, has_gaps, whole = 0, False, filled[-1] == GAP, pairs[len(filled) - 1]
     weight, total, fewest = float(int32(whole)), float(whole >> 32), float(rule.draws_in_leaf)
     for gaps_go_left in range(1 + (has_gaps and len(filled) > 1)):
         gaps = whole - pairs[len(filled) - 2] if gaps_go_left else 0
-        count = uint64(len(filled) - 1 - gaps_go_left)
-        for place in range(count):
+        count, highest = len(filled) - 1 - gaps_go_left, -1
+        for place in range(uint64(count + 7 & -8)):  # Whole vectors spare a loop whose end is hard to foresee.
             left_weight, left_sum = float(int32(pairs[place] + gaps)), float(int32(pairs[place] + gaps >> 32))
             merit = _merit(left_sum, total - left_sum, left_weight, weight - left_weight)
-            merits[place] = merit if (left_weight >= fewest) & (weight - left_weight >= fewest) else NO_MERIT
-        highest = -1
-        for place in range(count):  # Floats that are not negative sort as their bits do.
-            highest = max(highest, merit_bits[place])
-        merit_bits[-1] = highest
-        if highest >= 0 and merits[-1] > best:
+            is_allowed = (left_weight >= fewest) & (weight - left_weight >= fewest) & (int64(place) < count)
+            merits[place] = merit = merit if is_allowed else NO_MERIT
+            highest = max(highest, _as_ordered(merit))
+        if highest > max(-1, _as_ordered(best)):
             found = 0
-            while merit_bits[uint64(found)] != highest:
+            while _as_ordered(merits[uint64(found)]) != highest:
                 found += 1
             is_left_heavier = 2 * int32(pairs[found] + gaps) > weight
-            best, (last_left, gaps_left) = merits[-1], _placed(filled, found, GAP, gaps_go_left, is_left_heavier)
+            best, (last_left, gaps_left) = merits[found], _placed(filled, found, GAP, gaps_go_left, is_left_heavier)
     return best, last_left, gaps_left
 
 
