@@ -5,6 +5,7 @@ from __future__ import annotations
 import errno
 import os
 import socket
+import sys
 from time import monotonic
 
 from .._engine.settings import host_and_port
@@ -19,6 +20,21 @@ if TYPE_CHECKING:
     from .names import Place
 
 _READ_BYTES = 64 << 10
+
+_TCP_RTO_MIN_US = 45
+
+#: Just over the 40 ms for which the node's end may put off its acknowledgement.
+_LEAST_TIMEOUT_MICROS = 50_000
+
+
+def _resend_sooner(connection: socket.socket) -> None:
+    """A lost call would otherwise hold up a whole round for 200 ms. Linux has the option from 6.15 on."""
+    if sys.platform == "linux":
+        try:
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _LEAST_TIMEOUT_MICROS)
+        except OSError as error:
+            if not is_from_system(error):
+                raise
 
 
 class Watcher(Protocol):
@@ -49,6 +65,7 @@ class Link:
             self.socket = socket.socket(family, socket.SOCK_STREAM)
             self.socket.setblocking(False)
             self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            _resend_sooner(self.socket)
             code = self.socket.connect_ex(address)
             if code not in (0, errno.EINPROGRESS):
                 raise OSError(code, os.strerror(code))

@@ -127,7 +127,7 @@ record Inbound(
             }
             case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));
             case WATERMARKS -> epochs.onWatermarks(origin, in);
-            case PULSE, PULSE_ECHO, UPLOADS, TESTIMONY, WAS_DOWN -> outliers.receive(peer, topic, in);
+            case PULSE, PULSE_ECHO, UPLOADS, TESTIMONY, WAS_DOWN, SEGMENTS -> outliers.receive(peer, topic, in);
             case VIA -> onForwarded(origin, in);
         }
     }

@@ -4,6 +4,7 @@ import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.KeepAlive;
 import io.muster.server.net.StartFailure;
+import io.muster.server.net.TcpLosses;
 import io.muster.server.net.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
@@ -59,6 +60,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                 .setBacklog(BACKLOG)
                 .setReuseAddress(true)
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
+        TcpLosses.resendSooner(channel);
         channel.pipeline().addLast(this);
         thread.loop().register(channel).syncUninterruptibly();
         ChannelFuture binding = channel.bind(address.resolve()).awaitUninterruptibly();

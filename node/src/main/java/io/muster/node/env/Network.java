@@ -63,4 +63,9 @@ public interface Network {
     default long arrivals(int peer, Lane lane) {
         return 0;
     }
+
+    /** What has been sent to the peer on the control and the data lane since this was last asked. */
+    default SegmentCounts takeSegments(int peer) {
+        return SegmentCounts.NONE;
+    }
 }

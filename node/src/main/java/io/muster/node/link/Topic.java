@@ -50,7 +50,9 @@ public enum Topic {
     /** How the receiver's timings compare with those of the sender's other neighbours. */
     TESTIMONY,
     /** Since version 7: a spell of cluster time in which the sender was frozen, or the instant of its start. */
-    WAS_DOWN;
+    WAS_DOWN,
+    /** Since version 7: the segments that the sender lately sent to the receiver, and then to its other neighbours. */
+    SEGMENTS;
 
     private static final List<Topic> ALL = List.of(values());
 
@@ -64,7 +66,10 @@ public enum Topic {
     }
 
     public boolean isWork() {
-        return this != PULSE && this != PULSE_ECHO && this != UPLOADS && this != TESTIMONY && this != WAS_DOWN;
+        return switch (this) {
+            case PULSE, PULSE_ECHO, UPLOADS, TESTIMONY, WAS_DOWN, SEGMENTS -> false;
+            default -> true;
+        };
     }
 
     boolean passesJunctions() {

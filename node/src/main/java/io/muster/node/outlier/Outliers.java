@@ -5,6 +5,7 @@ import static io.muster.node.outlier.PulsedLink.SILENT_MILLIS;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.node.env.NodeClock;
+import io.muster.node.env.SegmentCounts;
 import io.muster.node.flow.SyncTimer;
 import io.muster.node.link.Health;
 import io.muster.node.link.Junctions;
@@ -45,6 +46,7 @@ public final class Outliers {
     private static final int PERIODS_PER_INVITATION = 3;
 
     private static final int FIRST_VERSION_WITH_ABSENCES = 7;
+    private static final int FIRST_VERSION_WITH_SEGMENTS = 7;
 
     /** More than a jumbo frame. */
     private static final int PADDING_BYTES = 10 << 10;
@@ -65,6 +67,7 @@ public final class Outliers {
     private final NodeClock clock;
     private final Peers peers;
     private final Junctions junctions;
+    private final Network network;
     private final SystemCalls systemCalls;
     private final Supplier<List<List<Integer>>> votersOfOwnGroups;
     private final ClientSpread spread;
@@ -111,6 +114,7 @@ public final class Outliers {
         this.clock = clock;
         this.peers = peers;
         this.junctions = junctions;
+        this.network = network;
         this.systemCalls = systemCalls;
         troubles = new Troubles(self, clock);
         this.votersOfOwnGroups = votersOfOwnGroups;
@@ -156,6 +160,10 @@ public final class Outliers {
             }
             case UPLOADS -> uploads.read(in);
             case WAS_DOWN -> troubles.readAbsence(peer, in);
+            case SEGMENTS -> {
+                score.segments.add(peer, SegmentCounts.read(in));
+                score.segments.addElsewhere(SegmentCounts.read(in));
+            }
             default -> hear(peer, Testimony.read(in));
         }
     }
@@ -263,6 +271,9 @@ public final class Outliers {
         contender = heard.values().stream().map(Testimony::contender).reduce(contender, Contender::orLater);
         isWitness |= now >= warmAt || !heard.isEmpty();
         Map<Integer, Score> padded = testify(nanos, takesClients ? spread.clients() : -1);
+        if (!medianTrips.isEmpty() && map.clusterVersion() >= FIRST_VERSION_WITH_SEGMENTS) {
+            tellSegments();
+        }
         if (now >= warmAt) {
             boolean wasSlow = score.verdict().isSlow();
             score.judge(heard.values(), padded.values(), (int) (100 * stalledNanos / length), bytes, pace, now);
@@ -322,6 +333,16 @@ public final class Outliers {
                     .write(peers.begin(node, Lane.CONTROL, Topic.TESTIMONY));
         });
         return padded;
+    }
+
+    private void tellSegments() {
+        Map<Integer, SegmentCounts> links = new TreeMap<>();
+        medianTrips.keySet().forEach(node -> links.put(node, network.takeSegments(node)));
+        SegmentCounts all = LostSegments.sum(links.values());
+        links.forEach((node, link) -> {
+            score.segments.add(node, link);
+            all.minus(link).write(link.write(peers.begin(node, Lane.CONTROL, Topic.SEGMENTS)));
+        });
     }
 
     private boolean wouldChange(Member listed, Aside verdict) {

@@ -20,6 +20,7 @@ final class OwnScore {
     private static final long LONGEST_HOLD_MILLIS = 600_000;
 
     final PacketLoss loss = new PacketLoss();
+    final LostSegments segments = new LostSegments();
     private final LastingLateness lasting = new LastingLateness();
     private double badPeriods;
     private int lagMillis;
@@ -63,6 +64,7 @@ final class OwnScore {
         boolean isExcused = Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
         boolean hasLasted = lasting.goesOn(isHeard ? bare(heard) : Score.PROMPT, stalledPercent, isExcused);
         hasLasted |= loss.goesOn(stalledPercent, isExcused || !isHeard);
+        hasLasted |= segments.goesOn(isExcused);
         long bulk = Math.max(bytes, formerBytes); // A testimony may be about the period before.
         formerBytes = bytes;
         boolean lags = hasLasted || (isHeard && (isLate(heard, stalledPercent) || isThin(heard, sent, bulk)));

@@ -1,6 +1,7 @@
 package io.muster.server.peer;
 
 import io.muster.node.env.Lane;
+import io.muster.node.env.SegmentCounts;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Payload;
@@ -8,6 +9,7 @@ import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
 import io.muster.server.net.HeapTransfers;
 import io.muster.server.net.SocketWriter;
+import io.muster.server.net.TcpLosses;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -34,6 +36,7 @@ final class LinkSocket extends FrameReader {
     private final PeerNetwork network;
     private final FrameCredit credit;
     private final ArrivalCount arrivals;
+    private final TcpLosses losses = new TcpLosses();
 
     /** Null unless the socket is for bulk, which may go straight between it and the heap. */
     private final @Nullable Socket bare;
@@ -59,6 +62,10 @@ final class LinkSocket extends FrameReader {
         }
         boolean pays = bytes.length() / bytes.chunkCount() >= COPIED_BYTES;
         return pays ? bytes.slice(HeapTransfers.write(bare, bytes), bytes.length()) : bytes;
+    }
+
+    SegmentCounts takeSegments() {
+        return channel().isActive() ? losses.take(channel()) : SegmentCounts.NONE;
     }
 
     @Override

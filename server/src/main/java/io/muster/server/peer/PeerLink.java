@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.muster.node.env.Lane;
+import io.muster.node.env.SegmentCounts;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
@@ -117,6 +118,10 @@ final class PeerLink {
 
     long queuedBytes() {
         return outbox.bytes() + (open == null ? 0 : open.channel().bytesBeforeWritable());
+    }
+
+    SegmentCounts takeSegments() {
+        return open == null ? SegmentCounts.NONE : open.takeSegments();
     }
 
     /** The pacer's gap has passed. */

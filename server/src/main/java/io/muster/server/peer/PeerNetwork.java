@@ -3,6 +3,7 @@ package io.muster.server.peer;
 import io.muster.node.env.Inflow;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
+import io.muster.node.env.SegmentCounts;
 import io.muster.placement.map.Member;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Versions;
@@ -11,6 +12,7 @@ import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.HeapMemory;
+import io.muster.server.net.TcpLosses;
 import io.muster.server.net.Transport;
 import io.muster.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
@@ -256,6 +258,14 @@ public final class PeerNetwork implements Network {
         return memory.arrivals(peer, lane).count();
     }
 
+    @Override
+    public SegmentCounts takeSegments(int peer) {
+        return addressesOf(peer).stream()
+                .flatMap(each -> Stream.of(each.link(Lane.CONTROL), each.link(Lane.DATA)))
+                .map(PeerLink::takeSegments)
+                .reduce(SegmentCounts.NONE, SegmentCounts::plus);
+    }
+
     /** Call it before the node thread starts. */
     public void useSeeds(List<Address> addresses) {
         seeds = addresses;
@@ -344,6 +354,7 @@ public final class PeerNetwork implements Network {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        TcpLosses.resendSooner(channel);
                         channel.pipeline().addLast(new ResetCloser());
                     }
                 });

@@ -8,6 +8,7 @@ import io.muster.node.Node;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.node.env.NodeEnvironment;
+import io.muster.node.env.SegmentCounts;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
@@ -23,9 +24,11 @@ import io.muster.simulation.kernel.World;
 import io.muster.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
@@ -208,6 +211,8 @@ public final class RunningNode {
     }
 
     private final class Links implements Network {
+        private final Map<Integer, SegmentCounts> segments = new HashMap<>();
+
         @Override
         public void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
             Machine to = address == null ? null : cluster.findMachineAt(address);
@@ -222,7 +227,19 @@ public final class RunningNode {
             byte[] bytes = Arrays.copyOf(packet, length);
             world.witness(bytes);
             machine.countSent(length);
-            cluster.network().send(new SimulatedNetwork.Packet(machine, to, lane, bytes));
+            var sent = new SimulatedNetwork.Packet(machine, to, lane, bytes);
+            if (lane != Lane.BULK) {
+                segments.merge(
+                        peer,
+                        new SegmentCounts(1, cluster.network().needsResending(sent) ? 1 : 0),
+                        SegmentCounts::plus);
+            }
+            cluster.network().send(sent);
+        }
+
+        @Override
+        public SegmentCounts takeSegments(int peer) {
+            return Objects.requireNonNullElse(segments.remove(peer), SegmentCounts.NONE);
         }
 
         @Override

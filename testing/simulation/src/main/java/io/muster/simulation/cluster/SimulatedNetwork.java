@@ -31,6 +31,7 @@ public final class SimulatedNetwork {
     private int largestClientFrameBytes;
     private long bulkNanosPerByte;
     private ToLongFunction<Packet> extraDelay = _ -> 0;
+    private Predicate<Packet> resent = _ -> false;
     private final Uplinks uplinks = new Uplinks();
     private long everyLinksNanosPerByte;
 
@@ -90,6 +91,15 @@ public final class SimulatedNetwork {
     /** From now on, each packet takes so much longer, and holds up those behind it in its lane. */
     public void delay(ToLongFunction<Packet> nanos) {
         extraDelay = nanos;
+    }
+
+    /** From now on, TCP loses these packets once, and sends them again so soon that only its counts show it. */
+    public void resend(Predicate<Packet> packets) {
+        resent = packets;
+    }
+
+    boolean needsResending(Packet packet) {
+        return resent.test(packet);
     }
 
     /** Limits the machines' {@link Uplinks}, and the calls of each client that connects from now on. */

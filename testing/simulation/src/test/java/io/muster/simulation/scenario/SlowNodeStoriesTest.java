@@ -64,6 +64,29 @@ class SlowNodeStoriesTest extends Story {
         untilItHasGivenWay(Aside.SLOW_NETWORK);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneWhoseLossesNoTimingShows(boolean isInward) {
+        network.resend(packet -> dice.chance((isInward ? packet.to() : packet.from()).equals(a) ? 0.05 : 0.001));
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+
+        network.resend(_ -> false);
+        within(20 * SECOND, () -> primariesOn(a) > 0);
+    }
+
+    @Test
+    void butNotForLossesOnOneLinkOrOnAllOrForAMoment() {
+        network.resend(packet -> SimulatedNetwork.between(a, b).test(packet) && dice.chance(0.1));
+        assertNobodyStandsAside();
+        network.resend(_ -> dice.chance(0.03));
+        assertNobodyStandsAside();
+        long mendedAt = world.now() + 6 * SECOND;
+        network.resend(packet -> SimulatedNetwork.around(a).test(packet)
+                && world.now() > mendedAt - 500 * MILLISECOND
+                && world.now() < mendedAt);
+        assertNobodyStandsAside();
+    }
+
     /** As behind a queue that is fair to each connection, the few bytes of the control lane pass at once. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
