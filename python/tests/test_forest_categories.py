@@ -61,9 +61,11 @@ def test_files_and_frames_give_one_model_that_learns_from_many_values(tmp_path, 
     assert (answers(model, NEW), model.oob_score_) == expected
 
 
-@KINDS
+@pytest.mark.parametrize(
+    ("growth", "kind", "label"), [("trees", RandomForestClassifier, "grade"), ("levels", RandomForestRegressor, "sold")]
+)
 @pytest.mark.filterwarnings("ignore:every tree drew")
-def test_workers_that_hold_little_give_the_model_of_one_process(cluster, s3, growth, kind, label, other):
+def test_workers_that_hold_little_give_the_model_of_one_process(cluster, s3, growth, kind, label):
     table = sales(30_000).assign(**{f"x{k}": k for k in range(36)}, weight=lambda own: own.price.abs().round(1))
     for day in range(20):
         table[day * 1500 : (day + 1) * 1500].to_parquet(f"{s3}/day={day:02}/0.parquet", row_group_size=500)

@@ -92,6 +92,7 @@ class Binning:
             bool(recipe.min_samples_leaf > 1 or recipe.min_samples_split > 2),
             int(max(recipe.min_samples_split, 2 * recipe.min_samples_leaf)),
             int(recipe.min_samples_leaf),
+            bool(recipe.by_entropy),
         )
         #: Of a node's histograms in a shard. The last bin is for missing values, if there are any.
         self.shape = self.tries, max(len(own) for _, own in columns) + 1 + self.has_gaps, self.rule.channels

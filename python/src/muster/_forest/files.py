@@ -5,13 +5,16 @@ from __future__ import annotations
 import hashlib
 import math
 import os
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+from collections.abc import Iterator, Sequence
+from typing import Any, Callable, NamedTuple
+
+import numpy
 
 from .._categories.texts import Texts
 from .._lake import Piece, Table
 from .._lake.labels import Labels, classes_of
 from .categories import Orders, Unranked
+from .front import key_of
 from .retries import despite_failures
 from .rows import Array, Rows, joined
 from .staff import Desk, Staff, Stage
@@ -65,6 +68,8 @@ class FileBundle(NamedTuple):
     pieces: Sequence[tuple[Piece, bytes, Array | None]]
     #: Of the categories, once they are known.
     orders: Orders | None = None
+    #: Of each class's weights.
+    factors: Array | None = None
 
     def unranked(self, desk: Desk) -> Unranked | None:
         """Reads only the pieces that this worker does not hold."""
@@ -73,7 +78,10 @@ class FileBundle(NamedTuple):
             rows, _, own = desk.held(digest) or _read_again(desk, self.table, piece, digest)
             found.append(rows if classes is None else rows._replace(targets=classes[rows.targets]))
             texts.append(own)
-        return Unranked(self.first_row, joined(found), list(map(Texts.joined, zip(*texts)))) if found else None
+        if not found:
+            return None
+        rows = joined(found) if self.factors is None else joined(found).weighed(self.factors)
+        return Unranked(self.first_row, rows, list(map(Texts.joined, zip(*texts))))
 
     def rows(self, desk: Desk, is_last_use: bool = False) -> Rows | None:
         own = self.unranked(desk)
@@ -94,6 +102,7 @@ class Census:
     """Has the workers read and check every piece. Each driver does, since only that shows what the files hold now."""
 
     def __init__(self, staff: Staff, table: Table, pieces: Sequence[Piece], seats: int) -> None:
+        self._staff, self._seats = staff, seats
         groups = _bundled(pieces, staff.size, staff.memory)
         stage = Stage(f"census-{os.urandom(6).hex()}", _count, table, groups, seats)
         by_group: list[list[Found]] = list(staff.results(stage))
@@ -116,6 +125,30 @@ class Census:
             own = [(each.piece, each.digest, next(numbering)) for each in group]
             self.bundles.append(FileBundle(first_row, table, own))
             first_row += sum(each.summary.row_count for each in group)
+
+    def class_totals(self) -> Array:
+        assert self.classes is not None
+        if self.bundles[0].table.weight is None:
+            return numpy.array([self.summary.strata[number] for number in range(len(self.classes))], float)
+        return sum(self._over_bundles("totals", _class_totals, len(self.classes)), numpy.zeros(len(self.classes)))
+
+    def weigh(self, factors: Array) -> None:
+        self.bundles = [bundle._replace(factors=factors) for bundle in self.bundles]
+        self.summary = Summary.together(list(filter(None, self._over_bundles("weigh", _summary, None)))).rounded()
+
+    def _over_bundles(self, name: str, body: Callable[[Desk, Any, FileBundle], Any], terms: object) -> Iterator[Any]:
+        bundles = [bundle._replace(orders=None) for bundle in self.bundles]
+        return self._staff.results(Stage(f"{name}-{key_of(self.digest, bundles)}", body, terms, bundles, self._seats))
+
+
+def _class_totals(desk: Desk, classes: int, bundle: FileBundle) -> Array:
+    rows = bundle.rows(desk)
+    return numpy.zeros(classes) if rows is None else numpy.bincount(rows.targets, rows.weights, classes)
+
+
+def _summary(desk: Desk, _terms: None, bundle: FileBundle) -> Summary | None:
+    rows = bundle.rows(desk)
+    return rows and Summary.of(rows)
 
 
 def _bundled(pieces: Sequence[Piece], workers: int, memory: int) -> list[list[Piece]]:

@@ -11,6 +11,7 @@ import numpy
 
 from .binning import Binned, Binning
 from .front import Part
+from .pruning import pruned
 from .rows import Array, Lots, even_slices
 from .shelf import Parcel
 from .staff import Desk, Staff, Stage
@@ -56,7 +57,9 @@ def _score(desk: Desk, forest: Forest, parts: Sequence[Part]) -> tuple[Array, Ar
     rows = Binned.together(list(desk.shelf.get_all([part.binned for part in parts])))
 
     def predict(tree: Tree, numbers: Array) -> Array:
-        return tree.predict(forest.binning, rows.bins, numbers) if len(tree.leaves) else forest.mean
+        if not len(tree.leaves):
+            return forest.mean
+        return pruned(tree, forest.binning).predict(forest.binning, rows.bins, numbers)
 
     trees = ((tree.seed, partial(predict, tree)) for tree in desk.shelf.get_all(forest.trees))
     targets = numpy.concatenate(list(desk.shelf.get_all([part.targets for part in parts])))

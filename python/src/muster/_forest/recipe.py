@@ -20,3 +20,8 @@ class Recipe(NamedTuple):
     least_weight: float
     #: A row is drawn as this many lighter ones at most. It is 1 unless the weights are counts.
     most_copies: int
+    #: How often a tree draws a row, on average. It is 1 at most.
+    sample_share: float = 1.0
+    #: In place of Gini's impurity.
+    by_entropy: bool = False
+    min_impurity_decrease: float = 0.0

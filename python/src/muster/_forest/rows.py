@@ -36,6 +36,10 @@ class Rows(NamedTuple):
     def weights_or_ones(self) -> Array:
         return numpy.ones(len(self.targets)) if self.weights is None else self.weights
 
+    def weighed(self, factors: Array) -> Rows:
+        """Given one for each class."""
+        return self._replace(weights=self.weights_or_ones() * factors[self.targets])
+
     def copies(self, most: int) -> Array:
         copies: Array = numpy.minimum(numpy.ceil(self.weights_or_ones()), most).astype(numpy.uint8)
         return copies
@@ -52,6 +56,8 @@ class Lots(NamedTuple):
     copies: Array
     #: That a tree considers the row at all. A deep tree would give a light row a leaf as readily as a heavy one.
     chances: Array | None
+    #: How often it draws a copy, on average.
+    share: float = 1.0
 
     @staticmethod
     def of(rows: Rows, recipe: Recipe) -> Lots:
@@ -62,8 +68,9 @@ class Lots(NamedTuple):
     def with_tickets(rows: Rows, recipe: Recipe, tickets: Array) -> Lots:
         copies, least_weight = rows.copies(recipe.most_copies), recipe.least_weight
         if rows.weights is None or not least_weight:
-            return Lots(tickets, copies, None)
-        return Lots(tickets, copies, numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1))
+            return Lots(tickets, copies, None, recipe.sample_share)
+        chances = numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1)
+        return Lots(tickets, copies, chances, recipe.sample_share)
 
     @staticmethod
     def hashes_of(rows: Rows) -> Array:
@@ -77,13 +84,14 @@ class Lots(NamedTuple):
         return scramble(scramble(hashes) + (rows.targets + 0.0).view(numpy.uint64))
 
     def part(self, which: slice) -> Lots:
-        return Lots(self.tickets[which], self.copies[which], None if self.chances is None else self.chances[which])
+        chances = None if self.chances is None else self.chances[which]
+        return Lots(self.tickets[which], self.copies[which], chances, self.share)
 
     @staticmethod
     def together(parts: Sequence[Lots]) -> Lots:
-        tickets, copies, chances = zip(*parts)
+        tickets, copies, chances, shares = zip(*parts)
         all_chances = None if chances[0] is None else numpy.concatenate(chances)
-        return Lots(numpy.concatenate(tickets), numpy.concatenate(copies), all_chances)
+        return Lots(numpy.concatenate(tickets), numpy.concatenate(copies), all_chances, shares[0])
 
     def draws(self, seed: int) -> Array:
         """A Poisson sample, which needs no knowledge of other shards."""
@@ -92,8 +100,7 @@ class Lots(NamedTuple):
             own = slice(first, first + _ROWS_IN_CACHE)
             tickets, copies = self.tickets[own] + salt, self.copies[own]
             for copy in range(copies.max()):
-                lots = (scramble(tickets + numpy.uint64(copy)) >> 52).view(numpy.int64)
-                drawn[own] += _POISSON.take(lots) * (copies > copy)
+                drawn[own] += _poisson(scramble(tickets + numpy.uint64(copy)), self.share) * (copies > copy)
             if self.chances is not None:
                 drawn[own] *= (scramble(~tickets) >> 11) < self.chances[own] * 2.0**53
         return drawn
@@ -101,6 +108,17 @@ class Lots(NamedTuple):
     def weight_of_a_copy(self, weights: Array | None) -> Array:
         shares = numpy.ones(len(self.copies)) if weights is None else weights / numpy.maximum(self.copies, 1)
         return shares if self.chances is None else shares / self.chances
+
+
+def _poisson(lots: Array, mean: float) -> Array:
+    if mean == 1:
+        return _POISSON.take((lots >> 52).view(numpy.int64))
+    # A table would be too coarse for a small sample of many rows.
+    bounds = numpy.cumsum([math.exp(-mean) * mean**k / math.factorial(k) for k in range(MOST_DRAWS)]) * 2.0**53
+    lots, draws = (lots >> 11).view(numpy.int64), numpy.zeros(len(lots), numpy.uint8)
+    drawn = numpy.flatnonzero(lots >= int(bounds[0]))
+    draws[drawn] = bounds.astype(numpy.int64).searchsorted(lots[drawn], "right")
+    return draws
 
 
 def tickets_for(hashes: Array, copies: Array) -> Array:

@@ -22,6 +22,7 @@ from .._forest.recipe import Recipe
 from .._forest.rows import Array, Rows
 from .._forest.summary import Summary
 from .._run.run import Run
+from ._class_weights import check_class_weight
 from ._training import Training, growth_for
 
 if TYPE_CHECKING:
@@ -35,6 +36,7 @@ _OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
 
 class _Forest(BaseEstimator):  # type: ignore[misc]
     _plain: ClassVar[Any]
+    _criteria: ClassVar[tuple[str, ...]]
     #: By the numbers of their features.
     _categories: dict[int, Ranks]
 
@@ -42,13 +44,16 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         self,
         n_estimators: int = 100,
         *,
+        criterion: str = "squared_error",
         max_depth: int | None = None,
         min_samples_split: float = 2,
         min_samples_leaf: float = 1,
         max_features: str | float | None = "default",
+        min_impurity_decrease: float = 0.0,
         bootstrap: bool = True,
         oob_score: bool = False,
         random_state: Any = None,
+        max_samples: float | None = None,
         growth: str = "auto",
         max_bins: int = MOST_BINS,
         run: Run | None = None,
@@ -62,13 +67,16 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             run: Whose workers grow the trees. Without one, this process grows the same trees.
         """
         self.n_estimators = n_estimators
+        self.criterion = criterion
         self.max_depth = max_depth
         self.min_samples_split = min_samples_split
         self.min_samples_leaf = min_samples_leaf
         self.max_features = max_features
+        self.min_impurity_decrease = min_impurity_decrease
         self.bootstrap = bootstrap
         self.oob_score = oob_score
         self.random_state = random_state
+        self.max_samples = max_samples
         self.growth = growth
         self.max_bins = max_bins
         self.run = run
@@ -152,6 +160,13 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             raise TypeError(f"run must be a muster.Run or None, not {self.run!r}")
         if self.oob_score and not self.bootstrap:
             raise ValueError("an out-of-bag score needs bootstrap=True")
+        if self.max_samples is not None and not self.bootstrap:
+            raise ValueError("max_samples needs bootstrap=True")
+        if not isinstance(self.max_samples, Integral) and (self.max_samples or 1) > 1:
+            raise ValueError(f"max_samples must be a count of rows, or a share of at most 1.0, not {self.max_samples}")
+        if self.criterion not in self._criteria:
+            raise ValueError(f"criterion must be one of {self._criteria}, not {self.criterion!r}")
+        check_class_weight(getattr(self, "class_weight", None))
 
     def _fit(self, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any) -> None:
         seeds = tuple(check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators).tolist())
@@ -172,6 +187,8 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             if categories:
                 named = {feature: self.feature_names_in_[feature] for feature in categories}
                 self._categories = training.rank(named, getattr(self, "n_classes_", 0), list(categories.values()))
+            if (class_weight := getattr(self, "class_weight", None)) is not None:
+                _check_sizes(summary := training.weigh(class_weight, self.classes_))
             self.growth_ = growth = growth_for(summary) if self.growth == "auto" else self.growth
             rows, width = summary.row_count, summary.feature_count
             _log.info("growing a forest by %s, on %d rows of %d features", growth, rows, width)
@@ -251,7 +268,18 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             self.max_bins,
             summary.usual_weight() if self.bootstrap else 0.0,
             summary.most_copies,
+            self._sample_share(summary),
+            self.criterion in ("entropy", "log_loss"),
+            float(self.min_impurity_decrease),
         )
+
+    def _sample_share(self, summary: Summary) -> float:
+        if not isinstance(self.max_samples, Integral):
+            return float(self.max_samples or 1)
+        rows = summary.total_weight if summary.has_counts else summary.weighted_count
+        if int(self.max_samples) > max(rows, summary.row_count):
+            raise ValueError(f"max_samples is {self.max_samples}, but the table has only {summary.row_count} rows")
+        return min(1.0, int(self.max_samples) / rows)
 
     def _score_out_of_bag(self, predictions: Array, targets: Array) -> None:
         known = ~numpy.isnan(predictions[:, 0])
@@ -281,9 +309,48 @@ def _check_sizes(summary: Summary) -> None:
 
 
 class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
-    """A forest that splits by Gini impurity. One `random_state` gives one model, whichever workers grow it."""
+    """A forest that predicts classes. One `random_state` gives one model, whichever workers grow it."""
 
     _plain = ensemble.RandomForestClassifier
+    _criteria = "gini", "entropy", "log_loss"
+
+    def __init__(
+        self,
+        n_estimators: int = 100,
+        *,
+        criterion: str = "gini",
+        max_depth: int | None = None,
+        min_samples_split: float = 2,
+        min_samples_leaf: float = 1,
+        max_features: str | float | None = "default",
+        min_impurity_decrease: float = 0.0,
+        bootstrap: bool = True,
+        oob_score: bool = False,
+        random_state: Any = None,
+        class_weight: Any = None,
+        max_samples: float | None = None,
+        growth: str = "auto",
+        max_bins: int = MOST_BINS,
+        run: Run | None = None,
+    ) -> None:
+        """As a `RandomForestRegressor`'s, with scikit-learn's `class_weight`."""
+        super().__init__(
+            n_estimators,
+            criterion=criterion,
+            max_depth=max_depth,
+            min_samples_split=min_samples_split,
+            min_samples_leaf=min_samples_leaf,
+            max_features=max_features,
+            min_impurity_decrease=min_impurity_decrease,
+            bootstrap=bootstrap,
+            oob_score=oob_score,
+            random_state=random_state,
+            max_samples=max_samples,
+            growth=growth,
+            max_bins=max_bins,
+            run=run,
+        )
+        self.class_weight = class_weight
 
     def predict_proba(self, X: Any) -> Any:
         forest, X = self._with_features_of(X)
@@ -294,3 +361,4 @@ class RandomForestRegressor(RegressorMixin, _Forest):  # type: ignore[misc]
     """A forest that splits by squared error. One `random_state` gives one model, whichever workers grow it."""
 
     _plain = ensemble.RandomForestRegressor
+    _criteria = ("squared_error",)

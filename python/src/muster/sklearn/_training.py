@@ -29,6 +29,7 @@ from .._forest.table import grow_tree, has_room_twice
 from .._forest.warming import load_growing_loops, start_loading_survey_loops
 from .._run.run import Run
 from . import _trees
+from ._class_weights import factors_for
 
 if TYPE_CHECKING:
     from .._categories.ranks import Ranks
@@ -95,6 +96,15 @@ class Training(ExitStack):
             rows = whole.ranked(here.desk, orders, is_last_use=True)
             self._held = rows._replace(features=numpy.ascontiguousarray(rows.features))
         return {feature: Ranks.of(order) for feature, order in orders.by_feature.items()}
+
+    def weigh(self, class_weight: Any, classes: Array) -> Summary:
+        """After `rank`, since a rare class's heavy rows would make a value's mean seem surer than it is."""
+        if (held := self._held) is not None:
+            totals = partial(numpy.bincount, held.targets, held.weights, len(classes))
+            return self.hold(held.weighed(factors_for(class_weight, classes, totals)))
+        self._census.weigh(factors_for(class_weight, classes, self._census.class_totals))
+        self._summary = self._census.summary
+        return self._summary
 
     def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
         """`names` are those of the features."""

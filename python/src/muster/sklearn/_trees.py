@@ -12,6 +12,7 @@ from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
 from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
 
 from .._forest.binning import Binning
+from .._forest.pruning import pruned
 from .._forest.recipe import Recipe
 from .._forest.rows import THREADS, Array, Lots, Rows
 from .._forest.table import Tree as BinnedTree
@@ -60,6 +61,7 @@ def from_bins(recipe: Recipe, binning: Binning, features: int, mean: Array, grow
     """`mean` is what a tree predicts that has drawn no row."""
     if not len(grown.leaves):
         return stump(recipe, grown.seed, features, mean)
+    grown = pruned(grown, binning)
     columns, last_left_bins, gaps_go_left, left_children = grown.splits.T
     is_leaf, sums = columns < 0, grown.sums
     weights, predictions, impurities = binning.describe(sums)
@@ -98,6 +100,8 @@ def _fitted(recipe: Recipe, seed: int, features: int, depth: int, nodes: Array, 
 
 def _unfitted(recipe: Recipe, seed: int) -> Any:
     return (DecisionTreeClassifier if recipe.classes else DecisionTreeRegressor)(
+        criterion="entropy" if recipe.by_entropy else "gini" if recipe.classes else "squared_error",
+        min_impurity_decrease=recipe.min_impurity_decrease,
         max_depth=recipe.max_depth,
         max_features=recipe.max_features,
         min_samples_split=recipe.min_samples_split,

@@ -75,7 +75,7 @@ class Room(NamedTuple):
 @inlined
 def _has_pairs(cells: Cells, rule: Rule) -> bool:
     """Whether a bin's sums fit one number, as those of two classes do whose rows have no weights."""
-    return rule.classes == 2 and cells.amounts.shape[1] == 0
+    return rule.classes == 2 and cells.amounts.shape[1] == 0 and not rule.by_entropy
 
 
 @inlined

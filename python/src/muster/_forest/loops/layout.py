@@ -32,6 +32,7 @@ class Rule(NamedTuple):
     counts_draws: bool
     draws_to_split: int
     draws_in_leaf: int
+    by_entropy: bool
 
     @property
     def channels(self) -> int:

@@ -5,6 +5,7 @@ It depends only on the node's path and on sums of whole amounts, so every order 
 
 from __future__ import annotations
 
+import math
 from typing import Any
 
 import numpy
@@ -17,6 +18,8 @@ from .layout import GAP, Array, Rule
 _FLOAT_NOISE = 2e-15
 #: Every cut has a higher merit.
 NO_MERIT = -1.0
+#: No node can have so many classes that its entropy is higher.
+_MOST_ENTROPY = 20.0
 
 
 @inlined
@@ -86,6 +89,18 @@ def _merit(left_sum: float, right_sum: float, left_weight: float, right_weight: 
     return contrast * contrast / (left_weight * right_weight)
 
 
+@compiled
+def _merit_by_entropy(left: Array, whole: Array, left_weight: int, right_weight: int) -> float:
+    """The node's weight times that by which its children's entropy falls short of a bound."""
+    merit = _MOST_ENTROPY * (left_weight + right_weight)
+    for channel in range(len(left)):
+        own, rest = left[uint64(channel)], whole[uint64(channel)] - left[uint64(channel)]
+        merit += (own * math.log(own / left_weight) if own else 0.0) + (
+            rest * math.log(rest / right_weight) if rest else 0.0
+        )
+    return merit
+
+
 @inlined
 def _placed(filled: Array, found: int, gap: int, gaps_go_left: int, is_left_heavier: bool) -> tuple[int, bool]:
     """The last left bin and the side for gaps, of the cut that follows the filled bin in that place."""
@@ -103,20 +118,21 @@ def _scan(
     whole: Array,
     left: Array,
     draws: int,
-    form: tuple[int, int, int],
+    form: tuple[int, int, int, bool],
     rule: Rule,
     best: float,
 ) -> tuple[float, int, bool]:
     """Adds the filled bins to the left one by one. Gives the first highest merit, its place and if the left is heavier.
 
-    `form` has the number of a bin's sums, that of those that tell a merit, and the fewest draws of a leaf.
+    `form` has the number of a bin's sums, that of those that tell a merit, the fewest draws of a leaf, and whether
+    entropy decides.
     """
-    (stride, width, fewest_draws), found, is_left_heavier = form, -1, False
+    (stride, width, fewest_draws, by_entropy), found, is_left_heavier = form, -1, False
     weighs = -1 if rule.classes else 0  # A mask, as a second class adds to the weight and a regression's sum does not.
     first, second, weight, total, digit = left[0], left[1], whole[0] + (whole[1] & weighs), whole[1], 1 / rule.base
     for place in range(len(filled)):
         at = filled[uint64(place)] * stride
-        if rule.classes > 2:
+        if rule.classes > 2 or by_entropy:
             left_weight = right_weight = 0
             left_squares = right_squares = 0.0
             for channel in range(width):
@@ -125,6 +141,8 @@ def _scan(
                 left_weight, left_squares = left_weight + own, left_squares + float(own) * float(own)
                 right_weight, right_squares = right_weight + rest, right_squares + float(rest) * float(rest)
             merit = left_squares / left_weight + right_squares / right_weight
+            if by_entropy:
+                merit = _merit_by_entropy(left, whole, left_weight, right_weight)
         else:
             # Gini's gain for two classes is the squared error's gain for the second one's share.
             first, second = first + sums[uint64(at)], second + sums[uint64(at + 1)]
@@ -167,10 +185,11 @@ def best_cut(
             left[uint64(channel)] = sums[uint64(gap * stride + channel)] if gaps_go_left else 0
         draws = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
         cuts = filled[: max(0, count - 1 + has_gaps - gaps_go_left)]
-        if stride == 2 and rule.classes <= 2:  # The usual form gets a loop of its own, with these numbers built in.
-            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, (2, 2, 1), rule, best)
+        # The usual form gets a loop of its own, with these numbers built in.
+        if stride == 2 and rule.classes <= 2 and not rule.by_entropy:
+            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, (2, 2, 1, False), rule, best)
         else:
-            form = stride, len(left), rule.draws_in_leaf
+            form = stride, len(left), rule.draws_in_leaf, rule.by_entropy
             best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, form, rule, best)
         if found >= 0:
             last_left, gaps_left = _placed(filled, found, gap, gaps_go_left, is_left_heavier)
@@ -219,9 +238,9 @@ def describe(sums: Array, rule: Rule, weights: Array, predictions: Array, impuri
         weight = 0
         for channel in range(max(rule.classes, 1)):
             weight += sums[node, channel]
-        weights[node], impurities[node] = weight, 1
+        weights[node], impurities[node] = weight, not rule.by_entropy
         for channel in range(rule.classes):
             predictions[node, channel] = share = sums[node, channel] / max(weight, 1)
-            impurities[node] -= share * share
+            impurities[node] -= share * (math.log2(share) if rule.by_entropy and share else share)
         if not rule.classes:
             predictions[node, 0], impurities[node] = _moments(sums[node], rule)
