@@ -185,15 +185,15 @@ def test_the_next_driver_grows_new_trees_if_a_file_has_other_contents_with_the_s
 
 
 def test_a_file_that_changes_between_two_readings_fails_the_fit(lake, monkeypatch):
-    read, seen = files.Reader.read, set()
+    read, seen = files.Reading.of, set()
 
-    def changing(reader, piece):
-        rows, labels = read(reader, piece)
-        rows.features[0, 0] += piece in seen
+    def changing(table, piece):
+        reading = read(table, piece)
+        reading.rows.features[0, 0] += piece in seen
         seen.add(piece)
-        return rows, labels
+        return reading
 
-    monkeypatch.setattr(files.Reader, "read", changing)
+    monkeypatch.setattr(files.Reading, "of", changing)
     monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
     with pytest.raises(ValueError, match=r"a\.parquet has changed during the training"):
         fitted(lake)

@@ -147,6 +147,7 @@ def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(nigh
 def test_the_driver_of_local_workers_grows_a_small_forest_itself_as_they_would(night, kind, gap, monkeypatch):
     X, y = table(kind)
     X = X.fillna(gap)
+    monkeypatch.setattr(_training.Crew, "prepare", lambda *_: None)  # No fit waits for its calls, so one may end late.
     counts, models = [len(reports_of(night.client))], []
     for _ in range(2):
         models.append(nodes_of(kind(7, random_state=5, run=night).fit(X, y)))

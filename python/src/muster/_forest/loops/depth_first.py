@@ -279,9 +279,7 @@ def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Ru
             bins, gap = room.bins[rank * size : rank * size + size], cells.gaps[room.tried[rank]]
             if gap == GAP and _has_pairs(cells, rule):
                 filled = room.filled[: _count_pairs(room, bins)]
-                merit, last_left, gaps_left = best_cut_of_pairs(
-                    room.pairs, filled, room.merits, rule, best
-                )
+                merit, last_left, gaps_left = best_cut_of_pairs(room.pairs, filled, room.merits, rule, best)
             else:
                 width = width or _choose_channels(room, items, rule)
                 stride = width + rule.counts_draws

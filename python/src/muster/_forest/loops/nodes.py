@@ -203,9 +203,7 @@ def _as_ordered(merit: float) -> Any:
 
 
 @inlined
-def best_cut_of_pairs(
-    pairs: Array, filled: Array, merits: Array, rule: Rule, best: float
-) -> tuple[float, int, bool]:
+def best_cut_of_pairs(pairs: Array, filled: Array, merits: Array, rule: Rule, best: float) -> tuple[float, int, bool]:
     """As `best_cut` on a narrow column, for two classes whose rows have no weights. It judges several cuts at once.
 
     A pair counts all draws in its low 32 bits, and the second class's above. There is one for the bins up to each
