@@ -13,6 +13,8 @@ from base64 import b64decode
 from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
 from types import SimpleNamespace
 
+import pyarrow
+import pyarrow.parquet
 import pytest
 from conftest import ROOT, eventually, output_of, python
 from platforms import (
@@ -25,6 +27,7 @@ from platforms import (
     slurm_on_loopback,
     worker_environment,
 )
+from test_manual import examples
 
 import muster
 import muster.worker
@@ -330,3 +333,16 @@ def test_a_full_quota_is_a_queue_and_a_deleted_pod_or_job_is_a_lost_launch(space
     assert list(launcher.failures({}, "f", tickets)) == ["f-2-0"]
     kubectl("delete", "pods", "--namespace", space, "--selector=batch.kubernetes.io/job-completion-index=1")
     eventually(lambda: sorted(launcher.failures({}, "f", tickets)) == ["f-0-1", "f-2-0"])
+
+
+@pytest.mark.parametrize(
+    ("guide", "platform", "arguments"), [("lambda", "aws", []), ("kubernetes-or-slurm", "slurm", ["slurm"])]
+)
+def test_a_guides_script_trains_a_forest(run, request, tmp_path, monkeypatch, guide, platform, arguments):
+    request.getfixturevalue(platform)
+    monkeypatch.setenv("MUSTER_STORAGE", str(tmp_path / "storage"))
+    (tmp_path / "sales").mkdir()
+    table = pyarrow.table({"price": range(200), "still": [1] * 200, "label": [row > 99 for row in range(200)]})
+    pyarrow.parquet.write_table(table, tmp_path / "sales/0.parquet")
+    script = examples(f"docs/workers-on-{guide}.md")
+    assert output_of(python("-c", script, *arguments, tmp_path / "sales", 2)) == "price 1.00\nstill 0.00\n"
