@@ -21,6 +21,8 @@ lme4 (InstEval), nycflights13 and modeldata. The others are generated. "Chosen" 
 | Ames's house prices. R² | 0.863 | 0.866 | 0.867 | 0.864 | 0.867, 0.865 |
 | Lending Club. Area under the ROC curve | 0.711 | 0.703 | 0.701 | 0.700 | 0.708, 0.698 |
 
+On 480,000 rows of the fraud table in files, 64 trees of depth 12 with a class weight of 0.2 scored 0.139 and 0.142 on two seeds, where plain codes scored 0.130 and 0.131.
+
 How far the out-of-bag score lay above the held-out one shows the leak. On the tables of noise, chance alone moves it by about 0.01.
 
 | Table | `TargetEncoder` | The whole table's means | The same, pooling values with under 10 rows | Folds, but whole means for the 32 commonest | Chosen |

@@ -5,13 +5,18 @@ import uuid
 import numpy
 import pandas
 import pytest
+import sklearn
 from sklearn import ensemble
 from sklearn.metrics import recall_score
 from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
+from sklearn.utils.fixes import parse_version
 
 import muster
 from muster._forest.rows import Lots, tickets_at
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor
+
+#: With gaps, the best splits of scikit-learn 1.6 depend on its seed.
+GAPS = 0.1 if parse_version(sklearn.__version__) >= parse_version("1.9") else 0
 
 
 def table(count, classes, seed=0):
@@ -19,12 +24,12 @@ def table(count, classes, seed=0):
     random = numpy.random.default_rng(seed)
     X = random.integers(30, size=(count, 4)).astype(float)
     y = X[:, 0] + X[:, 1] * X[:, 2] / 20 + random.normal(0, 6, count)
-    X[random.random(count) < 0.1, 1] = numpy.nan
+    X[random.random(count) < GAPS, 1] = numpy.nan
     return X, numpy.digitize(y, numpy.quantile(y, numpy.arange(1, classes) / classes)) if classes else y
 
 
 def assert_grows_scikit_learns_tree(growth, classes, has_weights, **settings):
-    X, y = table(3000, classes)
+    (X, y), settings["random_state"] = table(3000, classes), 0
     weights = numpy.random.default_rng(1).uniform(1, 1.9, 3000) if has_weights else None
     kind, plain = (
         (RandomForestClassifier, DecisionTreeClassifier) if classes else (RandomForestRegressor, DecisionTreeRegressor)

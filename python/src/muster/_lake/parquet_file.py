@@ -42,6 +42,8 @@ class ParquetFile:
             elif its_share == own and group.num_rows:
                 groups.append(group)
                 numbers.append(number)
+        if not numbers:  # An older PyArrow refuses to read none.
+            return pyarrow.Table.from_batches([], self.schema).select(list(names)), rows_before
         flat = {metadata.schema.column(k).path: k for k in range(metadata.num_columns)}
         if self._fetch:
             self._fetch(_range_of(group.column(flat[name])) for group in groups for name in names if name in flat)
