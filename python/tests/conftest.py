@@ -183,19 +183,25 @@ def proxy(cluster):
 
 
 @pytest.fixture
-def in_shards(monkeypatch):
-    """Has a forest by levels take every table for one that no worker can hold."""
-    monkeypatch.setattr("muster.sklearn._training.has_room_twice", lambda *_: False)
+def in_teams(monkeypatch):
+    """Has a forest by levels take every table for one that no worker can hold, with a top of several levels."""
+    from muster._teams.plan import Layout
+
+    def small(binning, rows, *given, of=Layout.of):
+        return of(binning, rows, *given)._replace(shares=min(3, rows), pack_rows=max(2, rows // 6))
+
+    monkeypatch.setattr("muster.sklearn._training.has_room", lambda *_: False)
+    monkeypatch.setattr(Layout, "of", small)
 
 
-@pytest.fixture(params=["depth first", "in shards"])
+@pytest.fixture(params=["depth first", "in teams"])
 def each_engine(request):
-    if request.param == "in shards":
-        request.getfixturevalue("in_shards")
+    if request.param == "in teams":
+        request.getfixturevalue("in_teams")
 
 
-@pytest.fixture(params=["trees", "levels", "levels in shards"])
+@pytest.fixture(params=["trees", "levels", "levels in teams"])
 def growth(request):
-    if request.param == "levels in shards":
-        request.getfixturevalue("in_shards")
+    if request.param == "levels in teams":
+        request.getfixturevalue("in_teams")
     return request.param.split()[0]

@@ -6,6 +6,7 @@ import hard_tables
 import numpy
 import pandas
 import pytest
+from drawn_forests import nodes_of
 from sklearn import ensemble, metrics
 
 import muster.sklearn
@@ -69,10 +70,15 @@ def test_levels_come_close_to_an_exact_forest(table, is_weighted):
     assert shortfall(table, 100, is_weighted) < TOLERANCES[table]
 
 
-@pytest.mark.usefixtures("in_shards")
-@pytest.mark.parametrize("table", ["codes", "classes_by_code", "band_beside_gaps"])
-def test_so_do_the_levels_of_a_table_that_no_worker_holds(table):
-    assert shortfall(table, 100) < TOLERANCES[table]
+@pytest.mark.parametrize(("table", "is_weighted"), [(t, False) for t in TOLERANCES] + [(t, True) for t in WEIGHTED])
+def test_a_table_that_no_worker_holds_gives_the_same_trees(request, table, is_weighted):
+    random = numpy.random.default_rng(100)
+    X, y = getattr(hard_tables, table)(random, 150_000)
+    forest = (RandomForestRegressor if y.dtype.kind == "f" else RandomForestClassifier)(1, min_samples_leaf=20)
+    data = X, y, random.random(len(y)) if is_weighted else None
+    expected = nodes_of(forest.set_params(growth="levels", random_state=0).fit(*data))
+    request.getfixturevalue("in_teams")
+    assert nodes_of(forest.fit(*data)) == expected
 
 
 def survey_of(X, y, weights=None, cuts=()):
@@ -117,26 +123,26 @@ def test_the_survey_of_a_wide_table_of_few_rows_is_about_as_large_as_the_table()
 
 def test_codes_that_matter_in_few_of_the_rows_get_a_bin_each():
     X, y = hard_tables.codes_of_few_rows(numpy.random.default_rng(0), 150_000)
-    assert {feature: len(own) for feature, own in Edges.of(survey_of(X, y), 0, 255).finer.items()} == {0: 999}
+    assert Edges.of(survey_of(X, y), 0, 255).finer == {0: 999}
 
 
 def test_common_codes_among_many_rare_ones_get_a_bin_each():
     random = numpy.random.default_rng(0)
     hashes = random.integers(2**32, size=20_000).astype("f4")
     x = numpy.where(random.random(len(hashes)) < 0.7, random.choice(hashes[:600], len(hashes)), hashes)
-    (own,) = Edges.of(survey_of(x, random.integers(2, size=len(x))), 2, 255, may_be_wide=True).wide.values()
+    (own,) = Edges.of(survey_of(x, random.integers(2, size=len(x))), 2, 255).wide.values()
     assert len(numpy.unique(own.searchsorted(x))) == len(numpy.unique(x))
 
 
 def test_whole_numbers_that_the_sample_missed_get_a_bin_each():
     x = numpy.random.default_rng(0).integers(65_000, size=1_000_000)
-    (own,) = Edges.of(survey_of(x, numpy.arange(len(x)) % 2), 2, 255, may_be_wide=True).wide.values()
+    (own,) = Edges.of(survey_of(x, numpy.arange(len(x)) % 2), 2, 255).wide.values()
     assert own.tolist() == (numpy.arange(64_999) + 0.5).tolist()
 
 
 def test_a_target_that_changes_within_the_bins_of_a_continuous_feature_makes_it_wide():
     X = numpy.random.default_rng(0).random((50_000, 2))
-    assert list(Edges.of(survey_of(X, numpy.sin(3000 * X[:, 1])), 0, 255, may_be_wide=True).wide) == [1]
+    assert list(Edges.of(survey_of(X, numpy.sin(3000 * X[:, 1])), 0, 255).wide) == [1]
 
 
 @pytest.mark.parametrize("told_by", ["class", "target", "weight"])
@@ -178,7 +184,7 @@ def test_the_target_and_the_tails_leave_no_bin_with_over_three_times_its_share(b
 def test_only_codes_pay_for_finer_bins(table, rows):
     X, y = getattr(hard_tables, table)(numpy.random.default_rng(0), rows)
     classes, y = (0, y.astype(float)) if y.dtype.kind == "f" else (y.max() + 1, y.astype(int))
-    found = Edges.of(survey_of(X, y), classes, 255, may_be_wide=True)
+    found = Edges.of(survey_of(X, y), classes, 255)
     assert (found.finer, found.wide) == ({}, {})
 
 
@@ -186,7 +192,7 @@ def test_only_codes_pay_for_finer_bins(table, rows):
 def test_rows_that_repeat_are_taken_for_codes_only_if_they_have_few_features(features, is_codes):
     random = numpy.random.default_rng(0)
     X, y = random.random((3000, features)), random.integers(2, size=3000)
-    found = Edges.of(survey_of(X.repeat(5, axis=0), y.repeat(5)), 2, 255, may_be_wide=True)
+    found = Edges.of(survey_of(X.repeat(5, axis=0), y.repeat(5)), 2, 255)
     assert bool(found.finer) == bool(found.wide) == is_codes
 
 
@@ -202,12 +208,14 @@ def test_codes_beyond_the_finer_bins_are_named_and_a_lower_max_bins_is_kept(monk
     assert tree.get_n_leaves() == 20
 
 
+@pytest.mark.usefixtures("each_engine")
 def test_a_threshold_lies_midway_across_the_values_that_its_node_lacks():
     X = numpy.array([[0, 0], [0, 100], *([1, value] for value in range(101))])
     model = RandomForestRegressor(1, bootstrap=False, growth="levels", random_state=0).fit(X, [0, 1] + [50] * 101)
     assert model.predict([[0, 48], [0, 52]]).tolist() == [0, 1]
 
 
+@pytest.mark.usefixtures("each_engine")
 def test_new_values_stay_apart_from_gaps_that_a_node_set_apart():
     X = numpy.array([[0, 1], [0, numpy.nan], *([1, value] for value in range(9))])
     model = RandomForestRegressor(1, bootstrap=False, growth="levels", random_state=0).fit(X, [0, 1] + [50] * 9)

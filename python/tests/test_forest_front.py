@@ -2,13 +2,13 @@
 
 import os
 import uuid
-from collections import Counter
 
 import fsspec
 import numpy
 import pandas
 import pytest
 from conftest import output_of, python
+from drawn_forests import counted, on_threads
 
 import muster
 import muster.worker
@@ -30,13 +30,6 @@ def lake(tmp_path_factory):
     return folder
 
 
-def on_threads(name=None, workers=1, **settings):
-    def launch(event):
-        muster.worker.handler({**event, "idle": 0.3})
-
-    return muster.Run(name or uuid.uuid4().hex, workers, launch=launch, **settings)
-
-
 def fitted(lake, run=None, trees=40):
     forest = RandomForestRegressor(trees, max_depth=11, max_features=3, oob_score=True, growth="levels", random_state=0)
     return forest.set_params(run=run).fit(lake, "y").oob_prediction_.tobytes()
@@ -47,22 +40,11 @@ def expected(lake):
     return fitted(lake)
 
 
-def counted(monkeypatch, owner, name, key=lambda *_: None):
-    counts, original = Counter(), getattr(owner, name)
-
-    def count(*arguments):
-        counts[key(*arguments)] += 1
-        return original(*arguments)
-
-    monkeypatch.setattr(owner, name, count)
-    return counts
-
-
 @pytest.mark.parametrize(("memory", "most_reads"), [(2 << 30, 1), (4 << 20, 3)])
 def test_a_worker_reads_a_piece_again_only_if_it_has_no_room_to_hold_it(
     run, lake, expected, monkeypatch, memory, most_reads
 ):
-    monkeypatch.setattr(_training, "has_room_twice", lambda *_: True)
+    monkeypatch.setattr(_training, "has_room", lambda *_: True)
     reads = counted(monkeypatch, Table, "read", lambda _, piece: piece)
     with on_threads(worker_memory=memory) as night:
         assert fitted(lake, night) == expected
@@ -103,9 +85,9 @@ class Outage:
     def __init__(self, monkeypatch, stage, owner, name, failures):
         self.failures, self._is_due, read, give = failures, False, getattr(owner, name), muster._forest.job.Job._give
 
-        def note(job, order):
+        def note(job, order, terms):
             self._is_due = order.name.startswith(stage)
-            give(job, order)
+            give(job, order, terms)
 
         def read_or_fail(*arguments):
             if self._is_due and self.failures > 0:
@@ -145,13 +127,13 @@ def test_one_that_keeps_failing_names_its_file_and_the_next_driver_has_the_finis
     monkeypatch.setattr(retries, "SECONDS_OF_TRYING", 0.2)
     outage, night = Outage(monkeypatch, stage, owner, name, failures=10**9), uuid.uuid4().hex
     words = "reading .*/a.parquet" if owner is Table else "the forest's file [0-9a-f]{32} in storage"
-    with pytest.raises(OSError, match=f"{words}.*the store is away"), on_threads(night, storage=tmp_path) as first:
+    with pytest.raises(OSError, match=f"{words}.*the store is away"), on_threads(name=night, storage=tmp_path) as first:
         fitted(lake, first)
     outage.failures, steps = 0, ["census", "survey", "bin", "trees", "out-of-bag"]
     done = [
         counted(monkeypatch, *step) for step in [(front.Survey, "of"), (front.Binning, "apply"), (table.Table, "grow")]
     ]
-    with on_threads(night, 2, storage=tmp_path) as second:
+    with on_threads(2, night, storage=tmp_path) as second:
         assert fitted(lake, second) == expected
     assert [bool(counts) for counts in done] == [step >= steps.index(stage) for step in (1, 2, 3)]
     assert not list(tmp_path.glob("*/*"))
@@ -216,10 +198,10 @@ def test_so_does_one_whose_trees_would_fill_the_nodes_heaps(run, lake):
 LOOPS = """
 import sys, numpy
 from muster._forest import warming
-from muster._forest.loops import cells, depth_first, nodes
+from muster._forest.loops import cells, depth_first, histograms, nodes
 
 def signatures():
-    loops = [each for module in (cells, depth_first, nodes) for each in vars(module).values()]
+    loops = [each for module in (cells, depth_first, histograms, nodes) for each in vars(module).values()]
     return sum(len(loop.signatures) for loop in loops if hasattr(getattr(loop, "_cache", 0), "_cache_file"))
 
 warming.compile_loops()
@@ -229,6 +211,7 @@ X = numpy.random.default_rng(0).integers(999, size=(3000, 3))
 for kind in forests.RandomForestClassifier, forests.RandomForestRegressor:
     for weights in None, X[:, 0] / 7:
         for rows in X, X[:, :1]:
+            forests._training.has_room = lambda *_: rows is X
             kind(20, min_samples_leaf=2, oob_score=True, growth="levels").fit(rows, X[:, 1] % 3, weights).predict(rows)
 print(before > 0, signatures() - before, needs)
 """

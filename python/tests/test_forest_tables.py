@@ -33,6 +33,7 @@ def test_a_rule_beside_a_common_value_is_learnt_within_a_twentieth_of_lightgbms_
     assert metrics.f1_score(truth, ours.predict(new)) > metrics.f1_score(truth, theirs.predict(new) > 0.5) - 0.05
 
 
+@pytest.mark.usefixtures("each_engine")
 def test_flags_that_are_too_rare_for_the_sample_are_learnt():
     X = numpy.zeros((400_000, 8), numpy.float32)
     X[:8] = numpy.diag([1, -1] * 4)

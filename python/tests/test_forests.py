@@ -1,6 +1,5 @@
 import errno
 import pickle
-import signal
 import subprocess
 import sys
 import threading
@@ -10,7 +9,7 @@ from concurrent.futures import BrokenExecutor, ThreadPoolExecutor, wait
 import numpy
 import pandas
 import pytest
-from conftest import eventually, fill_quota, output_of, python, reports_of
+from conftest import eventually, fill_quota, reports_of
 from sklearn import ensemble
 from sklearn.model_selection import GridSearchCV
 from sklearn.pipeline import make_pipeline
@@ -18,7 +17,6 @@ from sklearn.preprocessing import StandardScaler
 from sklearn.utils.estimator_checks import check_estimator
 
 import muster
-from muster._forest import grove, levels
 from muster._forest.loops.compiling import compiled
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training, _trees
 
@@ -125,9 +123,7 @@ def test_scikit_learns_own_checks(kind, growth):
 
 
 @each_kind
-def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(night, kind, growth, monkeypatch):
-    monkeypatch.setattr(levels, "_FEWEST_SHARD_ROWS", 500)
-    monkeypatch.setattr(grove, "PASS_BYTES", 8 << 20)
+def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(night, kind, growth):
     (X, y), test = table(kind), table(kind, seed=1)
     weights = numpy.random.default_rng(0).random(len(y))
     settings = {"n_estimators": 40, "max_depth": 7, "min_samples_leaf": 3, "oob_score": True, "random_state": 0}
@@ -139,7 +135,7 @@ def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(nigh
     assert model.oob_score_ == pytest.approx(model.score(*test), abs=0.03)
     assert model.feature_importances_ == pytest.approx(theirs.feature_importances_, abs=0.05)
     assert min(tree.tree_.n_node_samples.min() for tree in model.estimators_) == 3
-    assert night.client.map("run/forests").size() == night.client.map("run/leftovers").size() == 0
+    assert night.client.map("run/leftovers").size() == 0
 
 
 @each_kind
@@ -162,64 +158,6 @@ def test_workers_grow_whole_trees_on_shared_rows_with_a_gap(night):
     settings = {"n_estimators": 2, "max_depth": 3, "random_state": 0}
     model = RandomForestClassifier(**settings, run=night).fit(X, y)
     assert nodes_of(model) == nodes_of(RandomForestClassifier(**settings).fit(X, y))
-
-
-@each_kind
-@pytest.mark.parametrize("limit", [320_000, 24_000], ids=["fewer trees", "part of a node"])
-@pytest.mark.usefixtures("in_shards")
-def test_a_wide_tables_passes_keep_their_limit_and_give_the_same_model(night, kind, limit, monkeypatch):
-    X, y = table(kind, 600)
-    X = numpy.hstack([X[::-1], X])
-    forest = kind(14 if limit > 24_000 else 2, max_depth=2, max_features=None, growth="levels", random_state=0)
-    expected, sizes, pass_here = nodes_of(forest.fit(X, y)), [], levels._pass_here
-
-    def measured(trees):
-        sizes.append(sum(sapling.count(0, trees.shard(0)).nbytes for sapling in trees.growing().values()))
-        return pass_here(trees)
-
-    monkeypatch.setattr(grove, "PASS_BYTES", limit)
-    monkeypatch.setattr(levels, "_pass_here", measured)
-    assert nodes_of(forest.fit(X, y)) == expected
-    assert max(sizes) <= limit
-    assert nodes_of(forest.set_params(run=night).fit(X, y)) == expected
-
-
-@pytest.mark.usefixtures("in_shards")
-def test_the_size_of_passes_does_not_change_a_model_whose_nodes_try_further_features(monkeypatch):
-    X = numpy.random.default_rng(0).random((3000, 12))
-    X[:, 6:] = 0
-    forest = RandomForestRegressor(2, max_features=2, min_samples_leaf=20, growth="levels", random_state=0)
-    expected = nodes_of(forest.fit(X, X.sum(axis=1)))
-    for pass_bytes in (1 << 18, 1 << 20):
-        monkeypatch.setattr("muster._forest.grove.PASS_BYTES", pass_bytes)
-        assert nodes_of(forest.fit(X, X.sum(axis=1))) == expected
-
-
-@pytest.mark.usefixtures("in_shards")
-def test_passes_shrink_if_other_data_leaves_them_no_room(monkeypatch):
-    X, y = table(RandomForestRegressor, 600)
-    forest = RandomForestRegressor(2, max_depth=2, growth="levels", random_state=0)
-    expected, pass_here = nodes_of(forest.fit(X, y)), levels._pass_here
-
-    def cramped(trees):
-        if trees.plan.pass_bytes > grove.PASS_BYTES // 4:
-            raise muster.DidNotHappenError(muster.Status.FULL, "no room")
-        return pass_here(trees)
-
-    monkeypatch.setattr(levels, "_pass_here", cramped)
-    assert nodes_of(forest.fit(X, y)) == expected
-
-
-@pytest.mark.usefixtures("in_shards")
-def test_passes_shrink_until_small_heaps_take_them(request, monkeypatch):
-    monkeypatch.setenv("MUSTER_JAVA_OPTS", "-Xmx256m")
-    nodes = request.getfixturevalue("doomed_cluster").nodes
-    X = numpy.random.default_rng(0).random((2000, 1200))
-    forest = RandomForestRegressor(32, max_depth=1, max_features=None, growth="levels", random_state=0)
-    expected = nodes_of(forest.fit(X, X.sum(axis=1)))
-    with muster.Run("small heaps", workers=2, cluster=nodes) as run:
-        assert nodes_of(forest.set_params(run=run).fit(X, X.sum(axis=1))) == expected
-        assert run.client.map("run/forests").size() == 0
 
 
 def test_a_failed_fit_leaves_the_earlier_model_whole(monkeypatch):
@@ -331,41 +269,6 @@ def test_a_csv_files_labels_are_numbers_only_if_all_shards_have_numbers(tmp_path
     (tmp_path / "1.csv").write_text("a,label\n3,x\n")
     assert RandomForestClassifier(1).fit([tmp_path / "0.csv"], "label").classes_.tolist() == [9, 10]
     assert RandomForestClassifier(1).fit(sorted(tmp_path.iterdir()), "label").classes_.tolist() == ["10", "9", "x"]
-
-
-DRIVER = """
-import hashlib, os, sys, muster, muster.sklearn, numpy
-from muster._forest import levels
-
-levels._FEWEST_SHARD_ROWS = 500
-muster.sklearn._training.has_room_twice = lambda *_: False
-random = numpy.random.default_rng(0)
-X = random.standard_normal((3000, 8))
-y = X[:, 0] * X[:, 1] + random.standard_normal(3000)
-call_workers, passes = levels._Job._call_workers, []
-
-def watch(job, plan, number):
-    passes.append(number)
-    if sys.argv[2] == "dies" and number == 2:
-        job._run._fleet.processes[0].kill()
-    if sys.argv[2] == "dies" and number == 4:
-        call_workers(job, plan, number)
-        os.kill(os.getpid(), 9)
-    call_workers(job, plan, number)
-
-levels._Job._call_workers = watch
-forest = muster.sklearn.RandomForestRegressor(8, max_depth=6, random_state=0, growth="levels")
-with muster.Run("night", workers=2, cluster=sys.argv[1]) as run:
-    grown = forest.set_params(run=run).fit(X, y).predict(X)
-print(passes, numpy.array_equal(grown, forest.set_params(run=None).fit(X, y).predict(X)))
-"""
-
-
-def test_a_forest_carries_on_after_a_worker_the_driver_and_a_node_are_killed(doomed_cluster):
-    nodes = ",".join(doomed_cluster.nodes)
-    assert python("-c", DRIVER, nodes, "dies").wait(timeout=240) == -signal.SIGKILL
-    doomed_cluster.signal(doomed_cluster.nodes[0])
-    assert output_of(python("-c", DRIVER, nodes, "ends")) == "[5] True\n"
 
 
 def test_cancelling_stops_a_forest_on_the_drivers_threads(cluster, monkeypatch):

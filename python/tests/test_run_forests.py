@@ -8,7 +8,6 @@ from conftest import eventually
 
 import muster
 import muster.worker
-from muster._forest import grove, levels
 from muster._forest.crew import Crew
 from muster._run.board import usage_of
 from muster.sklearn import RandomForestClassifier
@@ -24,27 +23,6 @@ def fitted(run, rows):
     X = numpy.random.default_rng(0).random((rows, 8))
     forest = RandomForestClassifier(2, max_depth=2, growth="levels", random_state=0, run=run)
     return forest.fit(X, X.sum(axis=1) > 4).predict_proba(X[:100]).tolist()
-
-
-@pytest.mark.usefixtures("in_shards")
-def test_a_worker_that_is_short_of_time_leaves_a_pass_between_its_tasks(night, monkeypatch):
-    counted_by_call, counting, shard = [], grove.Plan.counting, grove.Grove.shard
-
-    def note_call(*arguments):
-        counted_by_call.append(set())
-        return counting(*arguments)
-
-    def note_shard(own, number):
-        counted_by_call[-1].add(number)
-        return shard(own, number)
-
-    expected = fitted(None, 1200)
-    monkeypatch.setattr(levels, "_MOST_SHARD_ROWS", 100)
-    monkeypatch.setattr(muster.worker, "seconds_left", lambda: 0)
-    monkeypatch.setattr(grove.Plan, "counting", note_call)
-    monkeypatch.setattr(grove.Grove, "shard", note_shard)
-    assert fitted(night, 1200) == expected
-    assert max(map(len, counted_by_call)) == 1
 
 
 @pytest.mark.usefixtures("each_engine")

@@ -13,11 +13,12 @@ import numpy
 import pandas
 import pytest
 from conftest import eventually, output_of, python
+from drawn_forests import nodes_of, on_threads, with_codes
 
 import muster
 import muster.worker
 from muster._forest import files, shelf, staff, summary, survey, table
-from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
+from muster.sklearn import RandomForestRegressor, _training
 
 pytestmark = pytest.mark.slow
 
@@ -32,67 +33,6 @@ def scratch(monkeypatch, tmp_path):
     return folder
 
 
-def on_threads(workers=1, **settings):
-    def launch(event):
-        muster.worker.handler({**event, "idle": 0.3})
-
-    return muster.Run(uuid.uuid4().hex, workers, launch=launch, **settings)
-
-
-def paths_of(model):
-    """Each tree's nodes by their paths, since the order of growing numbers them."""
-    found = []
-    for tree in (estimator.tree_ for estimator in model.estimators_):
-        nodes, waiting = {}, [("", 0)]
-        columns = tree.feature, tree.threshold, tree.impurity, tree.n_node_samples, tree.value, tree.missing_go_to_left
-        left, right = tree.children_left, tree.children_right
-        while waiting:
-            path, node = waiting.pop()
-            nodes[path] = [column[node].tobytes() for column in columns]
-            waiting += [(path + "l", left[node]), (path + "r", right[node])] if left[node] >= 0 else []
-        found.append((nodes, tree.max_depth))
-    return found
-
-
-def drawn_forest(seed):
-    """A table with constant, coarse and continuous features, and any mixture of gaps, weights, targets and limits."""
-    random = numpy.random.default_rng(seed)
-    rows, features = random.choice([40, 700, 9000]), random.choice([1, 5, 40])
-    X = (random.standard_normal((rows, features)) * random.choice([0, 1, 20, 1e6], features)).round() / 3.3e6
-    X[random.random(X.shape) < random.choice([0, 0, 0.3, 0.9], features)] = numpy.nan
-    y = numpy.nansum(numpy.sign(X[:, :4]), axis=1) + random.standard_normal(rows)
-    classes = [0, 2, 0, 3, 20][seed % 5]
-    y = (y * 4).astype(int) % classes if classes else y * random.choice([1, 1e7]) + random.choice([0, 1e9])
-    weights = [None, random.lognormal(0, 3, rows) * (random.random(rows) < 0.9)][seed % 2]
-    forest = (RandomForestClassifier if classes else RandomForestRegressor)(
-        2,
-        max_depth=None if rows < 1000 else 7,
-        max_features=[1, "sqrt", None][random.integers(3)],
-        min_samples_leaf=random.choice([1, 1, 4]),
-        min_samples_split=random.choice([2, 2, 11]),
-        bootstrap=bool(random.integers(4)),
-        max_bins=random.choice([7, 254]),  # Only at 255 do the two give codes their bins in different ways.
-        growth="levels",
-        random_state=seed,
-    )
-    return forest, (X, y, weights)
-
-
-@pytest.mark.parametrize("seed", range(60))
-def test_growing_depth_first_gives_the_trees_of_growing_level_by_level(request, seed):
-    forest, data = drawn_forest(seed)
-    depth_first = paths_of(forest.fit(*data))
-    request.getfixturevalue("in_shards")
-    assert depth_first == paths_of(forest.fit(*data))
-
-
-def with_codes(rows):
-    random = numpy.random.default_rng(0)
-    X = numpy.column_stack([random.random(rows), random.integers(9000, size=rows), random.random((rows, 3))])
-    X[random.random(X.shape) < 0.1] = numpy.nan
-    return X, numpy.nan_to_num(X[:, 1], nan=5) % 7 + (X[:, 0] > 0.5)
-
-
 def test_the_rows_that_a_tree_sends_to_a_leaf_are_those_that_it_counted_there():
     X, y = with_codes(30_000)
     forest = RandomForestRegressor(1, bootstrap=False, min_samples_leaf=2, growth="levels", random_state=0)
@@ -104,9 +44,9 @@ def test_the_rows_that_a_tree_sends_to_a_leaf_are_those_that_it_counted_there():
 
 def test_a_table_with_no_room_for_its_copy_by_columns_gives_the_same_trees(monkeypatch):
     forest, (X, y) = RandomForestRegressor(2, max_depth=9, growth="levels", random_state=0), with_codes(150_000)
-    expected = paths_of(forest.fit(X, y))
-    monkeypatch.setattr(table, "has_room_twice", lambda *_: False)
-    assert paths_of(forest.fit(X, y)) == expected
+    expected = nodes_of(forest.fit(X, y))
+    monkeypatch.setattr(table, "has_room", lambda *_: False)
+    assert nodes_of(forest.fit(X, y)) == expected
 
 
 @pytest.mark.filterwarnings("ignore:every tree drew")
@@ -122,7 +62,7 @@ def test_no_cut_of_the_rows_into_files_and_no_run_changes_a_bit(run, tmp_path, s
     forest = RandomForestRegressor(3, max_depth=13, oob_score=True, growth="levels", random_state=0)
     assert rows.iloc[:, :5].size > summary._MOST_TINY_CELLS
     forest.fit(rows.iloc[:, :5], rows.y, rows.weight)
-    expected, ends = (paths_of(forest), forest.oob_prediction_.tobytes()), [0, 1, 50, 50, 60_000, 60_100, 90_000, None]
+    expected, ends = (nodes_of(forest), forest.oob_prediction_.tobytes()), [0, 1, 50, 50, 60_000, 60_100, 90_000, None]
     for k, (first, end) in enumerate(zip(ends, ends[1:])):
         rows[first:end].to_parquet(tmp_path / f"{k}.parquet", index=False, row_group_size=20_000)
     opening = {
@@ -134,7 +74,7 @@ def test_no_cut_of_the_rows_into_files_and_no_run_changes_a_bit(run, tmp_path, s
     with opening[where]() as night:
         forest.set_params(run=night)
         forest.fit(sorted(tmp_path.glob("*.parquet")), "y", "weight")
-    assert (paths_of(forest), forest.oob_prediction_.tobytes()) == expected
+    assert (nodes_of(forest), forest.oob_prediction_.tobytes()) == expected
     assert not [*scratch.iterdir(), *tmp_path.glob("storage/*/*")]
 
 
@@ -146,13 +86,13 @@ def test_weights_that_add_up_to_a_power_of_two_give_one_model_however_they_are_c
     for cut in range(50, 1000, 50):
         rows[:cut].to_parquet(tmp_path / "0.parquet", index=False)
         rows[cut:].to_parquet(tmp_path / "1.parquet", index=False)
-        models.append(paths_of(forest.fit(sorted(tmp_path.glob("*.parquet")), "y", "weight")))
+        models.append(nodes_of(forest.fit(sorted(tmp_path.glob("*.parquet")), "y", "weight")))
     assert models == models[:1] * len(models)
 
 
 def small_forest(run, trees=6):
     X, y = with_codes(5000)
-    return paths_of(RandomForestRegressor(trees, growth="levels", random_state=0, run=run).fit(X, y))
+    return nodes_of(RandomForestRegressor(trees, growth="levels", random_state=0, run=run).fit(X, y))
 
 
 @pytest.mark.parametrize(("seconds_left", "loads"), [(float("inf"), 1), (0, 6)])
@@ -237,7 +177,7 @@ parcels, found = job.Job.parcels, []
 
 def watch(own, stage):
     kind = stage.name.partition("-")[0]
-    found.append((kind, sum(key.startswith(stage.name + ":") for key in own._map.keys())))
+    found.append((kind, sum(key.startswith(stage.name + ":") for key in own.map.keys())))
     for number, parcel in enumerate(parcels(own, stage)):
         if (fate, kind, number) == ("dies", "trees", 0):
             run._fleet.processes[0].kill()

@@ -1,4 +1,4 @@
-"""Rows as bins and whole amounts, whose sums are exact, and so do not depend on how the rows are sharded."""
+"""Rows as bins and whole amounts, whose sums are exact, and so do not depend on how the rows are cut."""
 
 from __future__ import annotations
 
@@ -44,34 +44,27 @@ class Binned(NamedTuple):
 class Binning:
     """Each feature has a column of bins, which is wide if its edges are.
 
-    Shards send whole histograms, so they can have no wide columns. There a feature's finer edges are dealt among
-    further columns instead. Either way nodes try such a feature more often, as it takes more splits to learn.
+    Nodes try a feature more often if it needs finer bins, as it takes more splits to learn.
     """
 
     def __init__(self, recipe: Recipe, summary: Summary, edges: Edges, has_weights: bool) -> None:
         self.recipe = recipe
-        self.has_gaps = summary.has_gaps
-        columns = [(feature, edges.wide.get(feature, own)) for feature, own in enumerate(edges.usual)]
+        columns = [edges.wide.get(feature, own) for feature, own in enumerate(edges.usual)]
         entries = list(range(len(columns)))
-        for feature, finer in edges.finer.items():
-            count = math.ceil(len(finer) / (MOST_BINS - 1))
-            entries += [feature] * count if feature in edges.wide else range(len(columns), len(columns) + count)
-            columns += [] if feature in edges.wide else [(feature, finer[first::count]) for first in range(count)]
+        for feature, count in edges.finer.items():
+            entries += [feature] * math.ceil(count / (MOST_BINS - 1))
         #: The columns that nodes choose from, and how many of these entries each tries: the recipe's share.
         self.entries, self.tries = numpy.array(entries), -(-recipe.max_features * len(entries) // len(edges.usual))
-        #: By column: its feature, its bin of gaps, and where it begins in a row.
-        self.features = numpy.array([feature for feature, _ in columns])
-        self.gaps = numpy.array([max(GAP, (1 << (len(own) + 1).bit_length()) - 1) for _, own in columns])
+        #: By column: its bin of gaps, where it begins in a row, and both in the other order.
+        self.gaps = numpy.array([max(GAP, (1 << (len(own) + 1).bit_length()) - 1) for own in columns])
         *offsets, self.row_bytes = numpy.append(0, (1 + (self.gaps > GAP)).cumsum()).tolist()
-        self.offsets = numpy.array(offsets)
+        self.offsets, self.columns = numpy.array(offsets), numpy.column_stack([offsets, self.gaps])
         #: The edge of each bin below the gaps', column after column. A bin holds the values up to its edge.
         self._edges, self._first_edges = numpy.full(self.gaps.sum(), numpy.inf), self.gaps.cumsum() - self.gaps
-        for first, (_, own) in zip(self._first_edges, columns):
+        for first, own in zip(self._first_edges, columns):
             self._edges[first : first + len(own)] = own
         most_weight, most_copies = summary.total_weight * MOST_DRAWS, recipe.most_copies
         self._only_counts = bool(recipe.classes) and not has_weights and most_weight < 2**31
-        #: Of a shard's histograms.
-        self.dtype = numpy.dtype(numpy.int32 if self._only_counts else numpy.int64)
         #: The amount that stands for a weight of 1.
         self._scale = 1.0 if self._only_counts else 2.0**62 / power_of_two_above(most_weight)
         #: Targets are measured from here. None is further from it than from zero, so none loses precision.
@@ -94,8 +87,10 @@ class Binning:
             int(recipe.min_samples_leaf),
             bool(recipe.by_entropy),
         )
-        #: Of a node's histograms in a shard. The last bin is for missing values, if there are any.
-        self.shape = self.tries, max(len(own) for _, own in columns) + 1 + self.has_gaps, self.rule.channels
+        #: How many amounts each row has.
+        self.amount_count = (
+            int(not self._only_counts) if recipe.classes else self.rule.channels - self.rule.counts_draws
+        )
 
     def apply(self, rows: Rows, lots: Lots) -> Binned:
         rule, weights = self.rule, numpy.maximum(1, (lots.weight_of_a_copy(rows.weights) * self._scale).round())
@@ -132,7 +127,7 @@ class Binning:
         # The same float32 values lie above an edge as above that edge rounded down, and they compare faster.
         narrow = self._edges.astype(numpy.float32)
         narrow[narrow > self._edges] = numpy.nextafter(narrow[narrow > self._edges], numpy.float32(-numpy.inf))
-        columns = numpy.column_stack([self.features, self._first_edges, self.gaps, self.offsets])
+        columns = numpy.column_stack([self._first_edges, self.gaps, self.offsets])
         step = max(_FEWEST_ROWS_AT_ONCE, _CELLS_AT_ONCE // cells.shape[1])
         bins = numpy.empty((len(cells), self.row_bytes), numpy.uint8)
         for start in range(0, len(cells), step):

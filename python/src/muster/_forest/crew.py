@@ -13,14 +13,11 @@ import cloudpickle
 
 from .._errors import OutcomeUnknownError, Status
 from .._fleet.local import LocalFleet
-from .._release import RELEASE
 from .._run.reuse import PureFunction
 from .._run.run import Run
 
 T = TypeVar("T")
 
-#: The map in which a later driver finds the forests that are under way.
-FORESTS = "run/forests"
 _WORKERS_IF_UNKNOWN = 32
 
 
@@ -61,13 +58,6 @@ class Crew(NamedTuple):
         if self.run is not None:
             for _ in range(min(self.size, most_workers)):
                 self.run.executor.submit(function, *arguments)
-
-    def fingerprint(self, description: object) -> str:
-        """The same for the next driver's equal forest, but not for this one's."""
-        import joblib
-
-        assert self.run is not None
-        return self.run.executor._numbered(joblib.hash((RELEASE, description), "sha1"))
 
 
 def import_module(name: str) -> None:

@@ -13,7 +13,7 @@ from .survey import Survey
 MOST_BINS = 255
 #: Of a column of two bytes. With many classes it has fewer, so that its histogram has no more sums than the second.
 MOST_WIDE_BINS, _MOST_WIDE_SUMS = (1 << 16) - 1, 1 << 24
-#: Of all the features together, for those whose target changes within their bins.
+#: Of all the features together, that count towards how often nodes try them.
 MOST_FINER_BINS = 64 * (MOST_BINS - 1)
 #: Of a feature's 255 bins: those that the target chooses, and those in each tail. Fewer bins are shared alike.
 _BY_TARGET, _BY_TAIL = 64, 48
@@ -35,15 +35,15 @@ _FEWEST_COMMON_CODES = 16
 class Edges(NamedTuple):
     #: For each feature, in ascending order. A bin holds the values up to its edge.
     usual: list[Array]
-    #: Further edges of the features whose target is seen to change within their bins, as with thousands of codes.
-    finer: dict[int, Array]
-    #: Edges between all the values of those features, and of any that may be codes. They replace both other kinds.
+    #: How many more it takes for the features whose target is seen to change within their bins, as with many codes.
+    finer: dict[int, int]
+    #: Edges between all the values of those features, and of any that may be codes. They replace the usual.
     wide: dict[int, Array]
     #: The features that need more edges than they could get.
     too_coarse: list[int]
 
     @staticmethod
-    def of(survey: Survey, classes: int, max_bins: int, may_be_wide: bool = False) -> Edges:
+    def of(survey: Survey, classes: int, max_bins: int) -> Edges:
         targets = _Targets(survey, classes)
         most_wide = min(MOST_WIDE_BINS, _MOST_WIDE_SUMS // (classes or 1))
         needs: dict[int, int] = {}
@@ -58,16 +58,16 @@ class Edges(NamedTuple):
                 if max_bins == MOST_BINS < own.distinct:
                     if needed := own.finer_cuts_needed(_NEGLIGIBLE):
                         needs[feature] = needed
-                    if may_be_wide and most_wide > MOST_BINS and (needed or own.may_be_codes):
+                    if most_wide > MOST_BINS and (needed or own.may_be_codes):
                         wide[feature] = own.wide_edges(most_wide)
 
         map_on_threads("muster-forest", THREADS, choose, even_slices(len(usual), min(THREADS, len(usual))))
         own, finer, too_coarse, left = _Chooser(survey, targets, max_bins), {}, [], MOST_FINER_BINS
         for place, (needed, feature) in enumerate(sorted(zip(needs.values(), needs))):
-            count = min(needed, left // (len(needs) - place))
+            finer[feature] = min(needed, left // (len(needs) - place))
+            left -= finer[feature]
             own.look_at(feature)
-            finer[feature], left = own.edges_at(own.even_cuts(count)), left - count
-            if len(wide.get(feature, finer[feature])) < own.finer_cuts_needed(_HARMFUL):
+            if len(wide.get(feature, ())) < own.finer_cuts_needed(_HARMFUL):
                 too_coarse.append(feature)
         return Edges(usual, finer, dict(sorted(wide.items())), sorted(too_coarse))
 

@@ -132,8 +132,8 @@ def _bin(desk: Desk, terms: tuple[Summary, Binning, bool], bundle: Bundle) -> li
         Part(
             bundle.first_row + own.start,
             own.stop - own.start,
-            desk.shelf.put(binning.apply(part_of(rows, own), lots.part(own)), is_rows=True),
-            desk.shelf.put(rows.targets[own], is_rows=True) if with_targets else None,
+            desk.shelf.put(binning.apply(part_of(rows, own), lots.part(own)), apart=True),
+            desk.shelf.put(rows.targets[own], apart=True) if with_targets else None,
         )
         for own in even_slices(len(rows.targets), min(count, len(rows.targets)))
     ]

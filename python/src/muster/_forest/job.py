@@ -6,17 +6,20 @@ import itertools
 import math
 import pickle
 import threading
+import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import BrokenExecutor, Future
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, Callable
 
 import joblib
 
 from .._client import Client
 from .._errors import DidNotHappenError, MusterError, Status
+from .._handle import Blocking
+from .._objects import Map
 from .._release import RELEASE
 from .._run.board import last_of_generation, patiently, quota_of, usage_of
 from .._run.run import Run
@@ -24,13 +27,11 @@ from .._run.threads import map_on_threads
 from .crew import Crew, has_no_answer
 from .rows import THREADS
 from .shelf import LostError, Parcel, Place, SharedShelf, new_folder
-from .shifts import OCCASION, Order, Summons, work
+from .shifts import OCCASION, RECORD, Order, Summons, do_tasks, work
 from .staff import Staff, Stage
 
 _LOOK_EVERY_SECONDS = 0.1
 _RESULTS_AT_ONCE = 256
-#: The key in a job's map of its place and size.
-_RECORD = "record"
 #: A smaller table is not worth asking about.
 _SURELY_FITTING_BYTES = 1 << 20
 
@@ -43,13 +44,15 @@ class Job(Staff):
     """Use it in a `with` block. It has a map with each stage's terms and results, and a shelf for the large ones."""
 
     shelf: SharedShelf
+    map: Map[Blocking]
+    _maps: list[str]
 
     def __init__(self, run: Run, description: object) -> None:
-        self._run, self._client, self.memory = run, run.client, run.worker_memory
+        self._run, self.client, self.memory = run, run.client, run.worker_memory
         self._digest = joblib.hash((RELEASE, description), "sha1")
         self._summons: Summons | None = None
-        self._orders = self._results = 0
-        #: By seat: its call, and how many results had come by then.
+        self._orders = 0
+        #: By seat: its call, and the size of the job's map by then, which grows with the work done.
         self._calls: dict[int, tuple[Future[None], int]] = {}
         self._unfinished: Order | None = None
 
@@ -60,8 +63,8 @@ class Job(Staff):
             self._claim = next(claim for claim in claims if claim not in _under_way)
             _under_way.add(self._claim)
         try:
-            self._is_inherited = self._inherit()
-            if not self._is_inherited:
+            self.is_inherited = self._inherit()
+            if not self.is_inherited:
                 self._create()
         except BaseException:
             _under_way.discard(self._claim)
@@ -75,7 +78,7 @@ class Job(Staff):
             threading.Thread(target=self._call_off, name="muster-forest-interrupt", daemon=True).start()
             return
         refusal = None if error is None else self._refusal()
-        may_pass = self._is_inherited or isinstance(error, (OSError, BrokenExecutor, MusterError))
+        may_pass = self.is_inherited or isinstance(error, (OSError, BrokenExecutor, MusterError))
         try:
             if refusal is not None:
                 if self.place.is_temporary and "cancelled" in str(refusal):
@@ -91,47 +94,72 @@ class Job(Staff):
 
     def require_room(self, size: int) -> None:
         """Fails at once where the workers would otherwise wait for room that cannot come."""
-        if self.place.folder is None and size > _SURELY_FITTING_BYTES and size > (room := _room_of(self._client)):
+        if self.place.folder is None and size > _SURELY_FITTING_BYTES and size > (room := _room_of(self.client)):
             raise DidNotHappenError(
                 Status.FULL,
                 f"the forest needs about {size:,} bytes for its bins and trees, but the cluster has room for "
                 f"{room:,.0f}: give the run storage=",
             )
 
+    def own_maps(self, names: Sequence[str]) -> None:
+        """They go when the job does."""
+        self._maps = list(dict.fromkeys([*self._maps, *names]))
+        entry = [last_of_generation(self._run._driver), self.place.folder, self._maps]
+        patiently(self._run._board.leftovers.set, self._claim[1], entry)
+
     def parcels(self, stage: Stage) -> Iterator[Parcel]:
-        count, read = len(stage.items), 0
-        order = Order(stage.name, count, max(count, stage.seats), stage.duplicates, stage.then)
-        tasks = order.set_of(self._client, self.place)
-        if self._is_inherited and count:
+        count = len(stage.items)
+        order = Order(stage.name, count, max(count, stage.seats), do_tasks, stage.duplicates, stage.then)
+        if not count:
+            self._give(order, None)
+            return
+        tasks = order.set_of(self.client, self.place)
+        if self.is_inherited:
             with suppress(DidNotHappenError):  # It may not have been begun.
                 patiently(tasks.reopen)
-        if not (self._is_inherited and count and patiently(partial(tasks.wait, limit=0))):
-            patiently(self._map.set, stage.name, self.shelf.put(stage))
-            self._give(order)
-            self._keep_calling(order, order.seats)
+        if not (self.is_inherited and patiently(partial(tasks.wait, limit=0))):
+            self._give(order, stage)
             self._unfinished = order
-        while read < count:
+
+        def look(read: int) -> None:
             if not patiently(partial(tasks.wait, limit=_LOOK_EVERY_SECONDS)):
                 self._keep_calling(order, max(count - read, stage.seats))
-            while parcels := self._next_results(order, read):
-                read, self._results = read + len(parcels), self._results + len(parcels)
-                yield from parcels
+
+        yield from self._results_of(order, look)
         self._unfinished = None
 
-    def dismiss(self) -> None:
+    def led(self, order: Order, terms: object, wanted: Callable[[], int]) -> Iterator[Parcel]:
+        """The results of workers that share out the work in their own way. `wanted` says how many it can still use."""
+
+        def look(_read: int) -> None:
+            time.sleep(_LOOK_EVERY_SECONDS)
+            self._keep_calling(order, wanted())
+
+        self._give(order, terms)
+        return self._results_of(order, look)
+
+    def _results_of(self, order: Order, look: Callable[[int], None]) -> Iterator[Parcel]:
+        read = 0
+        while read < order.results:
+            look(read)
+            while parcels := self._next_results(order, read):
+                read += len(parcels)
+                yield from parcels
+
+    def _dismiss(self) -> None:
         summons, calls, self._summons, self._calls = self._summons, self._calls, None, {}
         if summons is not None:
-            patiently(self._map.compare_and_set, OCCASION, summons.occasion, "")
-            patiently(summons.order(self._client, self._orders).set, False)
+            patiently(self.map.compare_and_set, OCCASION, summons.occasion, "")
+            patiently(summons.order(self.client, self._orders).set, False)
             # Workers would be launched for those that have not begun.
             map_on_threads("muster-forest", THREADS, lambda call: call[0].cancel(), calls.values())
 
     def _inherit(self) -> bool:
         entry = patiently(self._run._board.leftovers.get, self._claim[1])
-        record = entry and patiently(self._client.map(entry[2][0]).get, _RECORD)
+        record = entry and patiently(self.client.map(entry[2][0]).get, RECORD)
         if not record:
             return False
-        self._use(Place(*record[0]), record[1])
+        self._use(Place(*record[0]), record[1], entry[2])
         can_reach = not self.place.is_temporary or Crew(self._run).local_cores > 0
         if can_reach and self.shelf.is_intact():
             return True
@@ -142,51 +170,53 @@ class Job(Staff):
         run, number = self._run, uuid.uuid4().hex[:12]  # A set is done only once, and an equal forest may follow.
         is_temporary = run._folder is None and Crew(run).local_cores > 0
         folder = new_folder() if is_temporary else run._folder and f"{run._folder}-forest-{number}"
-        self._use(Place(f"run/forest/{number}", folder, is_temporary), Crew(run).expected_size)
-        entry = [last_of_generation(run._driver), folder, [self.place.name, *self.place.maps_of_shelf]]
-        patiently(run._board.leftovers.set, self._claim[1], entry)
+        self._use(place := Place(f"run/forest/{number}", folder, is_temporary), Crew(run).expected_size, [place.name])
+        self.own_maps(place.maps_of_shelf)
         self.shelf.prepare()
-        patiently(self._map.set, _RECORD, [list(self.place), self.size])
+        patiently(self.map.set, RECORD, [list(self.place), self.size])
 
-    def _use(self, place: Place, size: int) -> None:
+    def _use(self, place: Place, size: int, maps: list[str]) -> None:
         """The first driver's size stays, since the tasks were cut by it."""
-        self.place, self.size = place, size
-        self.shelf, self._map = place.shelf(self._client), self._client.map(place.name)
+        self.place, self.size, self._maps = place, size, maps
+        self.shelf, self.map = place.shelf(self.client), self.client.map(place.name)
 
-    def _give(self, order: Order) -> None:
+    def _give(self, order: Order, terms: object) -> None:
+        patiently(self.map.set, order.name, self.shelf.put(terms))
         if self._summons is None:
             self._summons, self._orders = Summons(self.place, uuid.uuid4().hex[:12], self.memory), 0
             self._run.executor._require_latest()
-            patiently(self._map.set, OCCASION, self._summons.occasion)
-        patiently(self._summons.order(self._client, self._orders).set, pickle.dumps(order))
+            patiently(self.map.set, OCCASION, self._summons.occasion)
+        patiently(self._summons.order(self.client, self._orders).set, pickle.dumps(order))
         self._orders += 1
+        self._keep_calling(order, order.seats)
 
     def _keep_calling(self, order: Order, wanted: int) -> None:
         """Replaces the calls of workers that were short of time."""
         self._run.executor._require_open()
-        for seat, (call, results_before) in list(self._calls.items()):
+        for seat, (call, size_before) in list(self._calls.items()):
             if call.done():
                 error = self._calls.pop(seat)[0].exception()
                 # A long call outlives many workers. A task that kills them fails its set.
-                has_outlived = isinstance(error, BrokenExecutor) and self._results > results_before
+                has_outlived = isinstance(error, BrokenExecutor) and patiently(self.map.size) > size_before
                 if error is not None and not has_outlived and not has_no_answer(error):
                     raise error
         most = self._run.workers or order.seats
         free = [seat for seat in range(min(most, order.seats)) if seat not in self._calls]
         lacking = free[: max(0, min(most, wanted) - (min(most, order.seats) - len(free)))]
+        size = patiently(self.map.size) if lacking else 0
 
         def call_for(seat: int) -> None:
             assert self._summons is not None
-            self._calls[seat] = self._run.executor.submit(work, self._summons, seat, self._orders - 1), self._results
+            self._calls[seat] = self._run.executor.submit(work, self._summons, seat, self._orders - 1), size
 
         map_on_threads("muster-forest", THREADS, call_for, lacking)
 
     def _next_results(self, order: Order, read: int) -> list[Any]:
         """Up to the first that is lacking."""
         after = order.key_of(read - 1) if read else f"{order.name}:"
-        keys = patiently(self._map.keys, after, _RESULTS_AT_ONCE) if read < order.tasks else []
+        keys = patiently(self.map.keys, after, _RESULTS_AT_ONCE) if read < order.results else []
         count = sum(key == order.key_of(task) for task, key in enumerate(keys, read))
-        return list(patiently(self._map.page, after, count).entries.values()) if count else []
+        return list(patiently(self.map.page, after, count).entries.values()) if count else []
 
     def _refusal(self) -> BaseException | None:
         """Why the run takes no more calls, if so."""
@@ -199,15 +229,16 @@ class Job(Staff):
     def _call_off(self) -> None:
         """Frees the workers, which would otherwise grow the whole forest."""
         with suppress(MusterError):  # The run is over.
-            self.dismiss()
+            self._dismiss()
         _under_way.discard(self._claim)
 
     def _end(self) -> None:
         self._run.executor._require_latest()  # A successor carries on with these objects.
-        self.dismiss()
+        self._dismiss()
         if self._unfinished is not None:
-            patiently(self._unfinished.set_of(self._client, self.place).abort, "the forest has failed")
-        patiently(self._map.delete)
+            patiently(self._unfinished.set_of(self.client, self.place).abort, "the forest has failed")
+        patiently(self.map.delete)  # First, so that late workers clear up after themselves.
+        map_on_threads("muster-forest", THREADS, lambda name: patiently(self.client.map(name).delete), self._maps[1:])
         self.shelf.clear()
         patiently(self._run._board.leftovers.remove, self._claim[1])
 

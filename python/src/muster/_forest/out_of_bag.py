@@ -53,7 +53,7 @@ def out_of_bag_in_parts(staff: Staff, digest: str, forest: Forest, parts: Sequen
 
 
 def _score(desk: Desk, forest: Forest, parts: Sequence[Part]) -> tuple[Array, Array]:
-    desk.drop("table")
+    desk.clear()
     rows = Binned.together(list(desk.shelf.get_all([part.binned for part in parts])))
 
     def predict(tree: Tree, numbers: Array) -> Array:

@@ -43,8 +43,8 @@ class LostError(FileNotFoundError):
 class Shelf:
     """This one keeps values as they are, for one process."""
 
-    def put(self, value: object, is_rows: bool = False) -> Parcel:
-        """A parcel never holds rows itself, since the driver has all the parcels."""
+    def put(self, value: object, apart: bool = False) -> Parcel:
+        """`apart` keeps even a small value out of its parcel, for when the store or the driver has very many."""
         return value
 
     def get(self, parcel: Parcel) -> Any:
@@ -55,9 +55,9 @@ class Shelf:
 
 
 class SharedShelf(Shelf):
-    def put(self, value: object, is_rows: bool = False) -> Parcel:
+    def put(self, value: object, apart: bool = False) -> Parcel:
         pickled = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-        return pickled if len(pickled) < _LARGE_BYTES and not is_rows else self.write(pickled)
+        return pickled if len(pickled) < _LARGE_BYTES and not apart else self.write(pickled)
 
     def get(self, parcel: Parcel) -> Any:
         return pickle.loads(parcel if isinstance(parcel, bytes) else self.read(parcel))
@@ -66,10 +66,13 @@ class SharedShelf(Shelf):
         for first in range(0, len(parcels), _READS_AT_ONCE):
             yield from map_on_threads("muster-forest", _READS_AT_ONCE, self.get, parcels[first:][:_READS_AT_ONCE])
 
-    def write(self, data: bytes) -> str:
+    def write(self, data: bytes | memoryview) -> str:
         raise NotImplementedError
 
-    def read(self, name: str) -> bytes:
+    def read(self, name: str, start: int = 0, end: int | None = None) -> bytes:
+        raise NotImplementedError
+
+    def delete(self, name: str) -> None:
         raise NotImplementedError
 
     def prepare(self) -> None:
@@ -88,14 +91,18 @@ class FolderShelf(SharedShelf):
     def __init__(self, folder: str) -> None:
         self._folder = folder
 
-    def write(self, data: bytes) -> str:
+    def write(self, data: bytes | memoryview) -> str:
         with self._lost_if_missing(), tempfile.NamedTemporaryFile(dir=self._folder, delete=False) as file:
             file.write(data)
         return os.path.basename(file.name)
 
-    def read(self, name: str) -> bytes:
-        with self._lost_if_missing():
-            return Path(self._folder, name).read_bytes()
+    def read(self, name: str, start: int = 0, end: int | None = None) -> bytes:
+        with self._lost_if_missing(), Path(self._folder, name).open("rb") as file:
+            file.seek(start)
+            return file.read(-1 if end is None else end - start)
+
+    def delete(self, name: str) -> None:
+        Path(self._folder, name).unlink(missing_ok=True)
 
     def get(self, parcel: Parcel) -> Any:
         if isinstance(parcel, bytes):
@@ -127,16 +134,21 @@ class StorageShelf(SharedShelf):
     def __init__(self, folder: str) -> None:
         self._folder = folder
 
-    def write(self, data: bytes) -> str:
+    def write(self, data: bytes | memoryview) -> str:
         name = uuid.uuid4().hex
         despite_failures(f"writing the forest's file {name} in storage", storage.write, self._folder, name, data)
         return name
 
-    def read(self, name: str) -> bytes:
+    def read(self, name: str, start: int = 0, end: int | None = None) -> bytes:
         try:
-            return despite_failures(f"reading the forest's file {name} in storage", storage.read, self._folder, name)
+            doing = f"reading the forest's file {name} in storage"
+            return despite_failures(doing, storage.read, self._folder, name, start or None, end)
         except FileNotFoundError:
             raise LostError(f"the forest's file {name} is gone from storage, or this worker sees another") from None
+
+    def delete(self, name: str) -> None:
+        with suppress(FileNotFoundError):  # Another attempt is deleting it too.
+            despite_failures(f"deleting the forest's file {name} in storage", storage.delete, self._folder, name)
 
     def prepare(self) -> None:
         storage.write(self._folder, _MARKER, memoryview(b""))
@@ -154,23 +166,31 @@ class ClusterShelf(SharedShelf):
     def __init__(self, client: Client, maps: Sequence[str]) -> None:
         self._maps = [client.map(name) for name in maps]
 
-    def write(self, data: bytes) -> str:
+    def write(self, data: bytes | memoryview) -> str:
         starts = range(0, len(data), _CHUNK_BYTES)
         name = f"{uuid.uuid4().hex}-{len(starts)}"
         for chunk, start in enumerate(starts):
             key = f"{name}/{chunk}"
-            patiently(self._map_of(key).set, key, data[start : start + _CHUNK_BYTES])
+            patiently(self._map_of(key).set, key, bytes(data[start : start + _CHUNK_BYTES]))
         return name
 
-    def read(self, name: str) -> bytes:
-        keys = [f"{name}/{chunk}" for chunk in range(int(name.partition("-")[2]))]
+    def read(self, name: str, start: int = 0, end: int | None = None) -> bytes:
+        keys = self._keys_of(name)[start // _CHUNK_BYTES : end and -(-end // _CHUNK_BYTES)]
         chunks = [patiently(self._map_of(key).get, key) for key in keys]
         if None in chunks:
             raise LostError(f"the forest's data {name} is gone from the cluster")
-        return b"".join(chunks)
+        return b"".join(chunks)[start % _CHUNK_BYTES :][: end and end - start]
+
+    def delete(self, name: str) -> None:
+        for key in self._keys_of(name):
+            patiently(self._map_of(key).remove, key)
 
     def clear(self) -> None:
         map_on_threads("muster-forest", _MAPS, lambda own: patiently(own.delete), self._maps)
+
+    @staticmethod
+    def _keys_of(name: str) -> list[str]:
+        return [f"{name}/{chunk}" for chunk in range(int(name.partition("-")[2]))]
 
     def _map_of(self, key: str) -> Any:
         return self._maps[zlib.crc32(key.encode()) % len(self._maps)]

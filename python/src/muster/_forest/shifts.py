@@ -1,7 +1,8 @@
-"""A worker's one long call in a fit. It follows the driver's orders, each of which names a set of tasks."""
+"""A worker's one long call in a fit. It follows the driver's orders, most of which name a set of tasks."""
 
 from __future__ import annotations
 
+import math
 import pickle
 import time
 from functools import cache
@@ -14,13 +15,15 @@ from .._objects import Value
 from .._run.board import patiently
 from .._run.serving import MARGIN
 from .._tasks import Task, Tasks
-from .shelf import Place
+from .shelf import LostError, Place
 from .staff import Desk, Stage
 
-#: The key in a job's map that holds the occasion whose workers are wanted.
-OCCASION = "occasion"
+#: The keys in a job's map of its place and size, and of the occasion whose workers are wanted.
+RECORD, OCCASION = "record", "occasion"
 #: With no order for so long, the driver may be dead. A live one calls again.
 _IDLE_SECONDS = 10.0
+_RESERVED_SHARE, _MOST_RESERVED_SECONDS = 1 / 8, 30.0
+_SECONDS_TO_CLAIM = 1.0
 
 
 class Summons(NamedTuple):
@@ -35,93 +38,114 @@ class Summons(NamedTuple):
 
 
 class Order(NamedTuple):
-    """A stage without its terms and items, which wait in the job's map under its name."""
+    """Its terms wait in the job's map under its name."""
 
     name: str
-    tasks: int
+    results: int
     seats: int
-    duplicates: bool
-    then: Callable[[], object] | None
+    #: It says whether the worker should stay for the next order.
+    follow: Callable[[Shift, Order], bool]
+    duplicates: bool = False
+    then: Callable[[], object] | None = None
 
-    def set_of(self, client: Client, place: Place) -> Tasks[Blocking]:
-        return client.tasks(f"{place.name}/{self.name}", self.tasks, duplicates=self.duplicates)
+    def set_of(self, client: Client, place: Place, limit: float | None = None) -> Tasks[Blocking]:
+        return client.tasks(f"{place.name}/{self.name}", self.results, duplicates=self.duplicates, limit=limit)
 
-    def key_of(self, task: int) -> str:
-        """Of a task's result in the job's map. The keys sort as the tasks do."""
-        return f"{self.name}:{task:09}"
+    def key_of(self, result: int) -> str:
+        """In the job's map. The keys sort as the numbers do."""
+        return f"{self.name}:{result:09}"
 
 
 def work(summons: Summons, seat: int, first_order: int) -> None:
-    shift, number = _Shift(summons), first_order
-    while (order := shift.wait_for(number)) and seat < order.seats and shift.follow(order):
+    shift, number = Shift(summons, seat), first_order
+    while (order := shift.wait_for(number)) and seat < order.seats and shift.is_wanted() and order.follow(shift, order):
+        if order.then is not None:
+            order.then()
         number += 1
 
 
-class _Shift:
-    def __init__(self, summons: Summons) -> None:
-        self._summons, self._client = summons, worker.client()
-        self._map = self._client.map(summons.place.name)
-        self._shelf = summons.place.shelf(self._client)
-        self._desk = Desk(self._shelf, summons.memory)
+class Shift:
+    def __init__(self, summons: Summons, seat: int) -> None:
+        self.summons, self.seat, self.client = summons, seat, worker.client()
+        self.map = self.client.map(summons.place.name)
+        self._shelf = summons.place.shelf(self.client)
+        self.desk, self.clock = Desk(self._shelf, summons.memory), Clock()
 
     def wait_for(self, number: int) -> Order | None:
         def wait() -> Any:
             limit = max(0, min(_IDLE_SECONDS, worker.seconds_left()))
-            return self._summons.order(self._client, number).wait(limit=limit)
+            return self.summons.order(self.client, number).wait(limit=limit)
 
-        pickled = self._is_wanted() and patiently(wait)
+        pickled = self.is_wanted() and patiently(wait)
         return pickle.loads(pickled) if pickled else None
 
-    def follow(self, order: Order) -> bool:
-        """Says whether to stay for the next."""
-        if order.tasks and not (self._is_wanted() and self._do_tasks(order)):
-            return False
-        if order.then is not None:
-            order.then()
-        return True
+    def is_wanted(self) -> bool:
+        return bool(patiently(self.map.get, OCCASION) == self.summons.occasion)
 
-    def _do_tasks(self, order: Order) -> bool:
-        is_late = False
+    def terms_of(self, order: Order) -> Any:
+        if (parcel := patiently(self.map.get, order.name)) is None:
+            raise LostError("the forest has ended")
+        return self._shelf.get(parcel)
 
-        @cache  # Only once there is a task, as a worker may come too late for any.
-        def stage() -> Stage | None:
-            parcel = patiently(self._map.get, order.name)
-            return None if parcel is None else self._shelf.get(parcel)
+    def clear_if_ended(self, *maps: str) -> None:
+        """It may have written there after the driver cleared them."""
+        if patiently(self.map.get, RECORD) is None:
+            self._shelf.clear()
+            for name in (self.map.name, *maps):
+                patiently(self.client.map(name).delete)
 
+
+class Clock:
+    """Has a worker leave before its time is up. A set may outlast any number of short-lived workers."""
+
+    def __init__(self) -> None:
+        #: What it keeps in hand for a task, which may be of a longer kind than any so far.
+        self._reserve = min(worker.seconds_left() * _RESERVED_SHARE, _MOST_RESERVED_SECONDS)
+        self._has_worked = False
+
+    @property
+    def is_up(self) -> bool:
+        return self._has_worked and worker.seconds_left() <= self._reserve
+
+    def limit(self) -> float | None:
+        """For how long it may begin tasks, and wait for others'. No worker would have more time for a first task."""
+        seconds = worker.seconds_left() - self._reserve
+        return None if math.isinf(seconds) else max(seconds, 0 if self._has_worked else _SECONDS_TO_CLAIM)
+
+    def timed(self, body: Callable[[Task], None]) -> Callable[[Task], None]:
         def do(task: Task) -> None:
-            nonlocal is_late
-            if (own := stage()) is None:
-                raise RuntimeError("the forest has ended")
-            try:
-                parcel = self._shelf.put(own.body(self._desk, own.terms, own.items[task.index]))
-            finally:
-                is_late = not self._is_wanted()
-            task.map(self._map.name).set(order.key_of(task.index), parcel)
-            if is_late:
+            start = time.monotonic()
+            body(task)
+            self._reserve, self._has_worked = max(self._reserve, (time.monotonic() - start) * MARGIN), True
+            if self.is_up:
                 task.leave()
 
+        return do
+
+
+def do_tasks(shift: Shift, order: Order) -> bool:
+    """How a worker follows a stage's order."""
+    clock, is_late = shift.clock, False
+
+    @cache  # Only once there is a task, as a worker may come too late for any.
+    def stage() -> Stage:
+        own: Stage = shift.terms_of(order)
+        return own
+
+    def do(task: Task) -> None:
+        nonlocal is_late
         try:
-            return run_while_there_is_time(order.set_of(self._client, self._summons.place), do) and not is_late
+            parcel = shift.desk.shelf.put(stage().body(shift.desk, stage().terms, stage().items[task.index]))
         finally:
-            if is_late and not patiently(self._map.size):  # It may have written after the driver cleared the shelf.
-                self._shelf.clear()
-
-    def _is_wanted(self) -> bool:
-        return bool(patiently(self._map.get, OCCASION) == self._summons.occasion)
-
-
-def run_while_there_is_time(tasks: Tasks[Blocking], body: Callable[[Task], None]) -> bool:
-    """Says whether it stayed to the end. A set may outlast any number of short-lived workers."""
-    longest, has_left = 0.0, False
-
-    def timed(task: Task) -> None:
-        nonlocal longest, has_left
-        start = time.monotonic()
-        body(task)
-        longest = max(longest, time.monotonic() - start)
-        if worker.seconds_left() < longest * MARGIN:
-            has_left = True
+            is_late = not shift.is_wanted()
+        task.map(shift.map.name).set(order.key_of(task.index), parcel)
+        if is_late:
             task.leave()
 
-    patiently(tasks.run, timed)
-    return not has_left
+    try:
+        if order.results:
+            patiently(lambda: order.set_of(shift.client, shift.summons.place, clock.limit()).run(clock.timed(do)))
+    finally:
+        if is_late:
+            shift.clear_if_ended()
+    return not clock.is_up and not is_late

@@ -39,6 +39,10 @@ class Desk:
         with self._changing:
             self._held.pop(key, None)
 
+    def clear(self) -> None:
+        with self._changing:
+            self._held.clear()
+
     def only(self, key: object, load: Callable[[], T]) -> T:
         """For a value that may need all the room."""
         with self._changing:
@@ -87,9 +91,6 @@ class Staff:
             groups = [parcels[first:][:_MERGED_AT_ONCE] for first in range(0, len(parcels), _MERGED_AT_ONCE)]
             parcels = list(self.parcels(Stage(f"{stage.name}/merge-{len(groups)}", _merge, merge, groups, seats)))
         return merge(self.shelf.get_all(parcels))
-
-    def dismiss(self) -> None:
-        """Lets the workers go. A further stage calls them again."""
 
 
 def _merge(desk: Desk, merge: Callable[[Iterator[T]], T], parcels: Sequence[Parcel]) -> T:

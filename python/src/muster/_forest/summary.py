@@ -25,7 +25,6 @@ class Summary(NamedTuple):
     #: Likewise of those rows.
     lowest_target: float
     highest_target: float
-    has_gaps: bool
     #: How many of the rows that have any weight each stratum holds.
     strata: Counter[int]
 
@@ -42,7 +41,6 @@ class Summary(NamedTuple):
             float(weights.min(initial=numpy.inf, where=weights > 0)),
             float(targets.min()) if len(targets) else math.inf,
             float(targets.max()) if len(targets) else -math.inf,
-            bool(numpy.isnan(rows.features.min())),
             Counter(dict(zip(strata.tolist(), counts.tolist()))),
         )
 
@@ -56,7 +54,6 @@ class Summary(NamedTuple):
             min(part.lightest_weight for part in parts),
             min(part.lowest_target for part in parts),
             max(part.highest_target for part in parts),
-            any(part.has_gaps for part in parts),
             sum((part.strata for part in parts), Counter()),
         )
 

@@ -24,9 +24,8 @@ _FEWEST_GATHERED = 1 << 16
 _COLUMNS_OF_A_READING = 4
 
 
-def has_room_twice(row_count: int, row_bytes: int, memory: int) -> bool:
-    """The second time is for the copy by columns, which a table does without if its wide columns need the room."""
-    return row_count * (2 * row_bytes + _OTHER_BYTES_OF_A_ROW) <= _TABLE_SHARE * memory
+def has_room(row_count: int, row_bytes: int, memory: float) -> bool:
+    return row_count * (row_bytes + _OTHER_BYTES_OF_A_ROW) <= _TABLE_SHARE * memory
 
 
 class Tree(NamedTuple):
@@ -51,7 +50,7 @@ class Tree(NamedTuple):
         from .loops.cells import find_leaves
 
         leaves = numpy.empty(len(rows), numpy.int64)
-        find_leaves(bins, rows, numpy.column_stack([binning.offsets, binning.gaps]), self.splits.copy(), leaves)
+        find_leaves(bins, rows, binning.columns, self.splits.copy(), leaves)
         predictions: Array = binning.describe(self.sums)[1][leaves]
         return predictions
 
@@ -63,7 +62,7 @@ class Table:
         from .loops import cells, depth_first
 
         self._recipe, self._rule = recipe, binning.rule
-        has_copy = has_room_twice(row_count, binning.row_bytes, memory)
+        has_copy = has_room(row_count, 2 * binning.row_bytes, memory)
         by_row = numpy.empty((row_count, binning.row_bytes), numpy.uint8)
         by_column = numpy.empty((binning.row_bytes, row_count * has_copy), numpy.uint8)
         first, others = 0, []
@@ -89,10 +88,12 @@ class Table:
             numpy.concatenate(amounts),
         )
 
-    def grow(self, seed: int) -> Tree:
+    def grow(self, seed: int, depth: int = 0) -> Tree:
+        """Or a subtree, whose root has that key and depth."""
         from .loops import depth_first
 
-        rule, draws = self._rule, self._lots.draws(seed) if self._recipe.bootstrap else self._lots.copies
+        rule = self._rule._replace(max_depth=self._rule.max_depth - depth)
+        draws = self._lots.draws(seed) if self._recipe.bootstrap else self._lots.copies
         drawn = int(numpy.count_nonzero(draws))
         items = numpy.empty(drawn + 1, numpy.int64)
         depth_first.list_drawn(draws, self._classes, items)

@@ -24,6 +24,7 @@ def compile_loops() -> None:
     """All that a worker can need. Call it when an image is built, to fill Numba's cache."""
     binning, tree = _binning(), load_growing_loops()
     tree.predict(binning, binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE)).bins, numpy.arange(4))
+    _load_teams_loops(binning)
 
 
 @cache
@@ -41,6 +42,19 @@ def start_loading_survey_loops() -> None:
 def _load_survey_loops() -> None:
     rows = Rows(numpy.arange(2 * MOST_BINS, dtype=numpy.float32)[:, None], numpy.arange(2 * MOST_BINS) % 2, None)
     Edges.of(Survey.of(rows, Lots.hashes_of(rows), Summary.of(rows)), 2, MOST_BINS)
+
+
+def _load_teams_loops(binning: Binning) -> None:
+    from .loops import histograms
+
+    share, rule, none = binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE)), binning.rule, numpy.zeros(0, numpy.int64)
+    layout, found = (none, none.reshape(0, 4)), none.reshape(0, histograms.SUMS)
+    cells, drawn = (share.bins, share.classes, share.amounts), (none, none, share.lots.copies)
+    histograms.add_rows(cells, drawn, none, layout, rule, none)
+    histograms.find_splits(none, layout, rule, (none, none), found, found.view(numpy.float64))
+    histograms.choose_entries(none, 0, 0, none)
+    histograms.is_open(numpy.zeros(rule.channels, numpy.int64), 0, rule)
+    histograms.key_of_child(0, 0)
 
 
 def _binning() -> Binning:

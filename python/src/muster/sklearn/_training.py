@@ -17,7 +17,7 @@ import numpy
 from .._forest.binning import Binning
 from .._forest.crew import Crew, import_module
 from .._forest.edges import Edges
-from .._forest.front import Front, Part, key_of
+from .._forest.front import Front, key_of
 from .._forest.job import Job
 from .._forest.out_of_bag import Forest, out_of_bag, out_of_bag_in_parts
 from .._forest.recipe import Recipe
@@ -25,7 +25,7 @@ from .._forest.rows import THREADS, Array, Lots, Rows, joined
 from .._forest.shelf import FolderShelf, Parcel, Shelf
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
 from .._forest.summary import Summary
-from .._forest.table import grow_tree, has_room_twice
+from .._forest.table import grow_tree, has_room
 from .._forest.warming import load_growing_loops, start_loading_survey_loops
 from .._run.run import Run
 from . import _trees
@@ -125,10 +125,10 @@ class Training(ExitStack):
     def _staff_for(self, table: object) -> Staff:
         return Here(THREADS) if self._run is None else self.enter_context(Job(self._run, (self._parameters, table)))
 
-    def _on_local_cores(self) -> Here:
+    def _on_local_cores(self, shelf: Shelf | None = None) -> Here:
         """For brief work. Without a run it takes one core, as scikit-learn's would."""
         if self._run is None:
-            return Here(1, self._staff.shelf if self._held is None else None)
+            return Here(1, shelf)
         return Here(self._crew.local_cores, memory=self.memory, check=self._run.executor._require_open)
 
     def _with_progress(self, trees: Iterable[Any]) -> list[Any]:
@@ -172,35 +172,41 @@ class Training(ExitStack):
     def _by_levels(self, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
         recipe, features = self._recipe, self._summary.feature_count
         _trees.stump(recipe, 0, features, numpy.zeros(recipe.classes or 1))  # Fails now if scikit-learn's do not fit.
-        fits_a_worker = has_room_twice(self._summary.row_count, features, self.memory)
-        surveyors, binners = self._prepare_front(fits_a_worker)
-        binning, mean = self._choose_binning(surveyors, names, fits_a_worker)
+        surveyors, binners = self._prepare_front(self._fits(2 * features))  # A wide column takes two bytes.
+        binning, mean = self._choose_binning(surveyors, names)
         self._parts = self._front.parts(binners, binning, with_out_of_bag)
         _log.debug("binned")
         parcels: list[Parcel] = []
 
         def fetched() -> Iterator[Any]:
-            for parcel in (self._depth_first if fits_a_worker else self._in_shards)(binning, self._parts):
+            for parcel in self._grown(binning):
                 parcels.append(parcel)
                 yield self._staff.shelf.get(parcel)
 
         grown, self._forest = self._with_progress(fetched()), Forest(binning, parcels, mean)
         return _trees.LazyTrees.of(grown, partial(_trees.from_bins, recipe, binning, features, mean))
 
-    def _prepare_front(self, fits_a_worker: bool) -> tuple[Staff, Staff]:
+    def _fits(self, row_bytes: int) -> bool:
+        """Whether one worker can hold the table. A process with no run has room for the bins of the rows it holds."""
+        is_held_here = self._run is None and self._held is not None
+        return has_room(self._summary.row_count, row_bytes, math.inf if is_held_here else self.memory)
+
+    def _prepare_front(self, surely_fits: bool) -> tuple[Staff, Staff]:
         """Says who surveys and who bins. Those who grow the trees become the staff."""
+        folder = None
+        if self._run is None and not surely_fits:
+            folder = FolderShelf(self.enter_context(tempfile.TemporaryDirectory()))
         if self._held is None:
             self._front = Front(self._summary, self._census.digest, self._census.bundles, self._trees)
             surveyors = binners = self._staff
             if isinstance(self._staff, Here):
-                if not fits_a_worker:
-                    self._staff.desk.shelf = FolderShelf(self.enter_context(tempfile.TemporaryDirectory()))
-                self._staff = self._on_local_cores()
+                self._staff.desk.shelf = folder or self._staff.shelf
+                self._staff = self._on_local_cores(folder)
         else:
             most_cells = _BINS_FOR_A_CELL * _MOST_CELLS_FOR_THREAD * self._crew.local_cores
-            is_here = self._run is None or (fits_a_worker and self._cells_looked_at() <= most_cells)
+            is_here = self._run is None or (surely_fits and self._cells_looked_at() <= most_cells)
             self._front = Front.of(self._held, self._summary, needs_digest=not is_here)
-            self._staff = self._on_local_cores() if is_here else self._staff_for(self._front.digest)
+            self._staff = self._on_local_cores(folder) if is_here else self._staff_for(self._front.digest)
             list(self._staff.parcels(Stage("start", grow_tree, None, (), self._trees, then=load_growing_loops)))
             surveyors, binners = (Here(THREADS, shelf, self.memory) for shelf in (None, self._staff.shelf))
         if isinstance(self._staff, Job):
@@ -214,11 +220,11 @@ class Training(ExitStack):
         trees = 0 if recipe.classes else self._trees * leaves * _BYTES_OF_A_LEAF // 2
         return table.row_count * (table.feature_count + _OTHER_BYTES_OF_A_ROW) + trees
 
-    def _choose_binning(self, staff: Staff, names: Sequence[object], fits_a_worker: bool) -> tuple[Binning, Array]:
+    def _choose_binning(self, staff: Staff, names: Sequence[object]) -> tuple[Binning, Array]:
         """And the sample's mean. If a tree draws no row, they are so few that the sample has them all."""
         recipe, survey = self._recipe, self._front.survey(staff, self._recipe)
         _log.debug("surveyed")
-        edges = Edges.of(survey, recipe.classes, recipe.max_bins, may_be_wide=fits_a_worker)
+        edges = Edges.of(survey, recipe.classes, recipe.max_bins)
         if edges.too_coarse:
             warnings.warn(
                 f"the features {[names[k] for k in edges.too_coarse]} have more meaningful values than levels can keep"
@@ -231,18 +237,15 @@ class Training(ExitStack):
         _log.debug("chose the edges")
         return Binning(recipe, self._summary, edges, survey.sample.weights is not None), mean
 
-    def _depth_first(self, binning: Binning, parts: Sequence[Part]) -> Iterator[Parcel]:
-        terms = self._recipe, binning, self._summary.row_count, [part.binned for part in parts]
+    def _grown(self, binning: Binning) -> Iterator[Parcel]:
+        """Both ways give the same trees."""
+        if not self._fits(binning.row_bytes):
+            from .._teams.leading import grow_in_teams
+
+            return grow_in_teams(self._staff, self._front.digest, binning, self._parts)
+        terms = self._recipe, binning, self._summary.row_count, [part.binned for part in self._parts]
         stage = Stage(f"trees-{self._front.digest}", grow_tree, terms, self._recipe.seeds, duplicates=True)
         return self._staff.parcels(stage)
-
-    def _in_shards(self, binning: Binning, parts: Sequence[Part]) -> Iterator[Parcel]:
-        from .._forest.levels import Levels
-
-        self._staff.dismiss()
-        shelf = self._staff.place if isinstance(self._staff, Job) else self._staff.shelf
-        levels = Levels(self._crew, self._recipe, binning, self._front.digest)
-        return map(self._staff.shelf.put, levels.grow_on_parts(shelf, parts))
 
 
 def _grow_whole(_desk: Desk, job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:

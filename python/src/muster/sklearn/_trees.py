@@ -68,7 +68,7 @@ def from_bins(recipe: Recipe, binning: Binning, features: int, mean: Array, grow
     nodes = numpy.zeros(len(columns), NODE_DTYPE)
     nodes["left_child"] = numpy.where(is_leaf, TREE_LEAF, left_children)
     nodes["right_child"] = numpy.where(is_leaf, TREE_LEAF, left_children + 1)
-    nodes["feature"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.features[columns])
+    nodes["feature"] = numpy.where(is_leaf, TREE_UNDEFINED, columns)
     nodes["threshold"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.thresholds(columns, last_left_bins))
     nodes["missing_go_to_left"] = gaps_go_left > 0
     nodes["impurity"], nodes["weighted_n_node_samples"] = impurities, weights

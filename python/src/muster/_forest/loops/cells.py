@@ -27,12 +27,12 @@ def _search(edges: Array, value: float, steps: int) -> Any:
 def find_bins(values: Array, columns: Array, edges: Array, out: Array) -> None:
     """Writes the bins of some rows, whose `values` are by feature.
 
-    `columns` has each one's feature, first edge, bin of gaps, and offset in a row. That bin is one below a power of
+    `columns` has each one's first edge, bin of gaps, and offset in a row. That bin is one below a power of
     two, and the column has as many edges.
     """
     for column in range(len(columns)):
-        own, own_edges = values[columns[column, 0]], edges[columns[column, 1] :]
-        gap, offset = uint64(columns[column, 2]), uint64(columns[column, 3])
+        own, own_edges = values[column], edges[columns[column, 0] :]
+        gap, offset = uint64(columns[column, 1]), uint64(columns[column, 2])
         if gap == GAP:
             for row in range(uint64(len(own))):
                 out[row, offset] = _search(own_edges, own[row], 8) | gap * uint64(math.isnan(own[row]))
@@ -64,6 +64,12 @@ def add_up_parents(left_children: Array, sums: Array) -> None:
             sums[node, channel] = sums[left_children[node], channel] + sums[left_children[node] + 1, channel]
 
 
+@inlined
+def bin_in(row: Array, offset: int, gap: int) -> Any:
+    """A column's bin of gaps is also the mask of its bits."""
+    return (int64(row[uint64(offset)]) | int64(row[uint64(offset + (gap > GAP))]) << 8) & gap
+
+
 @compiled
 def find_leaves(bins: Array, rows: Array, columns: Array, splits: Array, leaves: Array) -> None:
     """Of the rows with those numbers. `columns` has each one's offset in a row, and its bin of gaps."""
@@ -71,7 +77,7 @@ def find_leaves(bins: Array, rows: Array, columns: Array, splits: Array, leaves:
         row, node = bins[uint64(rows[index])], uint64(0)
         while splits[node, FEATURE] >= 0:
             offset, gap = columns[uint64(splits[node, FEATURE]), 0], columns[uint64(splits[node, FEATURE]), 1]
-            own = int64(row[uint64(offset)]) | (int64(row[uint64(offset + 1)]) << 8 if gap > GAP else 0)
-            goes_right = splits[node, GAPS_GO_LEFT] == 0 if own == gap else own > splits[node, LAST_LEFT_BIN]
+            own = bin_in(row, offset, gap)
+            goes_right = (own > splits[node, LAST_LEFT_BIN]) & ((own != gap) | (splits[node, GAPS_GO_LEFT] == 0))
             node = uint64(splits[node, LEFT_CHILD] + goes_right)
         leaves[index] = node

@@ -1,105 +1,96 @@
-"""The loops of trees that grow a level at a time, from histograms that shards add up."""
+"""The loops of trees' tops, which grow from histograms that the shares of a table add up.
+
+A pass has some nodes. Its `layout` says where each one's blocks begin, and has the blocks. A block is a node's
+histogram of one column: its column, offset in a row, bin of gaps, and first sum. The nodes' numbers of rows come last.
+"""
 
 from __future__ import annotations
 
-from numba import uint32
+from numba import uint64
 
+from .cells import bin_in
 from .compiling import compiled
-from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array, Rule
-from .nodes import best_cut, child_key, may_split, shuffle, unshuffle
+from .layout import FEATURE, GAPS_GO_LEFT, LAST_LEFT_BIN, Array, Rule
+from .nodes import NO_MERIT, best_cut, child_key, may_split, shuffle, unshuffle
 
-#: The columns of a leaf that may yet be split: its number, depth, key, and how many columns it has tried.
-NODE, DEPTH, KEY, TRIED = range(4)
+#: A decision begins as a split does. These follow, and then the left child's sums and the node's own.
+ROWS, MERIT, SUMS = range(3, 6)
 
 
 @compiled
 def add_rows(
-    shard: tuple[Array, Array, Array],
+    share: tuple[Array, Array, Array],
     drawn: tuple[Array, Array, Array],
-    splits: Array,
     places: Array,
-    tried: Array,
+    layout: tuple[Array, Array],
     rule: Rule,
     out: Array,
 ) -> None:
-    """Moves each drawn row down to its leaf, and adds it to the leaf's histogram if that has a place."""
-    bins, classes, amounts = shard
-    rows, draws, nodes = drawn
-    last_bin = out.shape[2] - 1
-    for index in range(len(rows)):
-        row, node = rows[index], uint32(nodes[index])
-        while splits[node, FEATURE] >= 0:
-            own = bins[row, uint32(splits[node, FEATURE])]
-            goes_right = 1 - splits[node, GAPS_GO_LEFT] if own == GAP else own > splits[node, LAST_LEFT_BIN]
-            node = uint32(splits[node, LEFT_CHILD] + goes_right)
-        nodes[index] = node
-    parts = max(1, amounts.shape[1])
-    for part in range(parts + rule.counts_draws):
-        for index in range(len(rows)):
-            if places[uint32(nodes[index])] >= 0:
-                row, place = rows[index], uint32(places[uint32(nodes[index])])
-                channel = uint32(out.shape[3] - 1 if part == parts else classes[row] if rule.classes else part)
-                amount = (amounts[row, part] if part < amounts.shape[1] else 1) * draws[index]
-                for k in range(tried.shape[1]):
-                    out[place, k, uint32(min(bins[row, tried[place, k]], last_bin)), channel] += amount
+    """`drawn` has some rows, their nodes, and all rows' draws. `places` are the nodes' in the pass, or negative."""
+    (bins, classes, amounts), (rows, nodes, all_draws), (firsts, blocks) = share, drawn, layout
+    parts = amounts.shape[1]
+    channels = (rule.classes or parts) + rule.counts_draws
+    for index in range(uint64(len(rows))):
+        row, place = uint64(rows[index]), places[uint64(nodes[index])]
+        if place < 0:
+            continue
+        own, draws, first, end = bins[row], all_draws[row], uint64(firsts[place]), uint64(firsts[place + 1])
+        out[place - len(firsts) + 1] += 1
+        for part in range(max(1, parts) + rule.counts_draws):
+            channel = channels - 1 if part == max(1, parts) else classes[row] if rule.classes else part
+            amount = (amounts[row, part] if part < parts else 1) * draws
+            for block in range(first, end):
+                at = blocks[block, 3] + bin_in(own, blocks[block, 1], blocks[block, 2]) * channels
+                out[uint64(at + channel)] += amount
 
 
 @compiled
-def choose_columns(leaves: Array, skipped: int, order: Array, tried: Array) -> None:
-    """The leaves' next columns, after those of this round that earlier passes have had. The last one may repeat."""
-    for place in range(len(leaves)):
-        first = leaves[place, TRIED] + skipped
-        end = min(first + tried.shape[1], len(order))
-        shuffle(order, leaves[place, KEY], 0, end)
-        for k in range(tried.shape[1]):
-            tried[place, k] = order[min(first + k, end - 1)]
-        unshuffle(order, end)
-
-
-@compiled
-def best_splits(
-    histograms: Array,
-    tried: Array,
-    rule: Rule,
-    has_gaps: bool,
-    room: tuple[Array, Array],
-    merits: Array,
-    found: Array,
+def find_splits(
+    totals: Array, layout: tuple[Array, Array], rule: Rule, room: tuple[Array, Array], found: Array, merits: Array
 ) -> None:
-    """Improves on `merits` and `found`, which has each node's split without its child, its left sums, and its own."""
-    nodes, tries, size = histograms.shape
-    channels, (filled, left) = (found.shape[1] - LEFT_CHILD) // 2, room
-    bins = size // channels
-    gap = bins - has_gaps
-    for node in range(nodes):
-        left_sums, whole = found[node, LEFT_CHILD : LEFT_CHILD + channels], found[node, LEFT_CHILD + channels :]
-        for channel in range(channels):
-            whole[channel] = 0
-        for own in range(bins):
+    """`merits` is `found` as floats."""
+    (firsts, blocks), (filled, left), channels = layout, room, (found.shape[1] - SUMS) // 2
+    for node in range(len(found)):
+        left_sums, whole = found[node, SUMS : SUMS + channels], found[node, SUMS + channels :]
+        found[node, ROWS], merits[node, MERIT] = totals[node - len(found)], NO_MERIT
+        for block in range(firsts[node], firsts[node + 1]):
+            gap, sums, count = blocks[block, 2], totals[blocks[block, 3] :], 0
             for channel in range(channels):
-                whole[channel] += histograms[node, 0, own * channels + channel]
-        for k in range(tries if may_split(whole, 0, rule) else 0):
-            sums, count = histograms[node, k], 0
-            for own in range(bins):
+                whole[channel] = 0
+            for own in range(gap + 1):
                 weight = 0
-                for channel in range(max(rule.classes, 1)):
-                    weight += sums[own * channels + channel]
+                for channel in range(channels):
+                    whole[channel] += sums[own * channels + channel]
+                    weight += sums[own * channels + channel] * (channel < max(rule.classes, 1))
                 filled[count], count = own, count + (weight > 0)
-            merit, last_left, gaps_left = best_cut(
-                (sums, channels, gap), filled[:count], whole, left, rule, merits[node]
-            )
-            if merit > merits[node]:
-                merits[node], found[node, FEATURE] = merit, tried[node, k]
+            if count < 2 or not may_split(whole, 0, rule):
+                continue
+            best = merits[node, MERIT]
+            merit, last_left, gaps_left = best_cut((sums, channels, gap), filled[:count], whole, left, rule, best)
+            if merit > best:
+                merits[node, MERIT], found[node, FEATURE] = merit, blocks[block, 0]
                 found[node, LAST_LEFT_BIN], found[node, GAPS_GO_LEFT] = last_left, gaps_left
                 for channel in range(channels):
-                    left_sums[channel] = sums[gap * channels + channel] if has_gaps and gaps_left else 0
+                    left_sums[channel] = sums[gap * channels + channel] if gaps_left else 0
                     for own in range(last_left + 1):
                         left_sums[channel] += sums[own * channels + channel]
 
 
 @compiled
-def open_children(children: Array, sums: Array, rule: Rule, are_open: Array) -> None:
-    """Turns their parents' keys into their own, and notes which may be split. Siblings come in pairs."""
-    for place in range(len(children)):
-        children[place, KEY] = child_key(children[place, KEY], place % 2)
-        are_open[place] = may_split(sums[place], children[place, DEPTH], rule)
+def choose_entries(order: Array, key: int, first: int, out: Array) -> None:
+    """From that rank on, in the node's order."""
+    shuffle(order, key, 0, first + len(out))
+    for rank in range(len(out)):
+        out[rank] = order[first + rank]
+    unshuffle(order, first + len(out))
+
+
+@compiled
+def is_open(sums: Array, depth: int, rule: Rule) -> bool:
+    return may_split(sums, depth, rule)
+
+
+@compiled
+def key_of_child(key: int, is_right: int) -> int:
+    own: int = child_key(key, is_right)
+    return own

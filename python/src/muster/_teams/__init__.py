@@ -1,0 +1,1 @@
+"""Forests on tables that no worker can hold. Teams grow the trees' tops, and single workers the subtrees below."""
