@@ -4,9 +4,10 @@ It uses the cluster that MUSTER_CLUSTER names, and its time includes opening the
 
     python3 python/bench/forest.py million --files 8 --workers 8 --systems muster onedal
     python3 python/bench/forest.py deep-regression classes wide --workers 3
+    python3 python/bench/forest.py large --files 200 --lake s3://lab/large --storage s3://lab/work --systems muster
 
 Each line is JSON. Its bytes are those that crossed the loopback device, which include the nodes' own traffic, and those
-of the files that the run wrote. `to_sklearn` is the further time that the model's first use takes.
+of the local files that the run wrote. `to_sklearn` is the further time that the model's first use takes.
 The first fit of a new checkout compiles the loops, so one small fit comes first.
 """
 
@@ -18,7 +19,9 @@ import importlib
 import json
 import logging
 import math
+import multiprocessing
 import os
+import random
 import subprocess
 import sys
 import tempfile
@@ -26,14 +29,16 @@ import threading
 import time
 import uuid
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy
 
-TEST_ROWS = 100_000
+TEST_ROWS = BLOCK_ROWS = 100_000
 #: By system: the module that has its forests, and how their names begin.
 PEERS = {
     "sklearn": ("sklearn.ensemble", "RandomForest"),
@@ -53,6 +58,7 @@ class Shape(NamedTuple):
 
 SHAPES = {
     "million": Shape(1_000_000, 100, 2, 32, 20),
+    "large": Shape(51_200_000, 100, 2, 128, 20),
     "small": Shape(2000, 28, 2, 100, 12),
     "usual": Shape(100_000, 28, 2, 32, 12),
     "files": Shape(400_000, 28, 2, 32, 10),
@@ -67,9 +73,16 @@ SHAPES = {
 }
 
 
-def made_up(shape: Shape, rows: int, seed: int) -> tuple[Any, Any]:
+def made_up(shape: Shape, first: int, end: int, seed: int) -> tuple[Any, Any]:
+    """Any rows of a table, which is made in blocks so that no process need hold it."""
+    numbers, rows = range(first // BLOCK_ROWS, math.ceil(end / BLOCK_ROWS)), min(BLOCK_ROWS, shape.rows)
+    blocks = zip(*(block_of(shape, rows, numpy.random.default_rng([seed, number])) for number in numbers))
+    x, y = (numpy.concatenate(own)[first % BLOCK_ROWS :][: end - first] for own in blocks)
+    return x, y
+
+
+def block_of(shape: Shape, rows: int, random: numpy.random.Generator) -> tuple[Any, Any]:
     """Sixteen features matter, alone and in pairs. Many classes are clouds around centres."""
-    random = numpy.random.default_rng([seed, rows])
     x = random.random((shape.features, rows), numpy.float32)
     if shape.classes > 2:
         y = random.integers(shape.classes, size=rows)
@@ -81,14 +94,24 @@ def made_up(shape: Shape, rows: int, seed: int) -> tuple[Any, Any]:
     return numpy.ascontiguousarray(x.T), (y > 0).astype(numpy.int8) if shape.classes else y
 
 
-def saved(x: Any, y: Any, count: int, folder: Path) -> list[Path]:
+def saved(shape: Shape, seed: int, count: int, folder: str) -> str:
+    """Files that are there already are kept."""
+    folder = f"{folder}/{shape.rows}x{shape.features}-{shape.classes}-{seed}-{count}"
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn")) as pool:
+        list(pool.map(partial(save_file, shape, seed, count, folder), range(count)))
+    return folder
+
+
+def save_file(shape: Shape, seed: int, count: int, folder: str, number: int) -> None:
+    import fsspec
     import pyarrow.parquet
 
-    table = pyarrow.table({**{f"f{k}": column for k, column in enumerate(x.T)}, "label": y})
-    size, paths = math.ceil(len(y) / count), [folder / f"{k}.parquet" for k in range(count)]
-    for k, path in enumerate(paths):
-        pyarrow.parquet.write_table(table.slice(k * size, size), path, use_dictionary=False)
-    return paths
+    opening = fsspec.open(f"{folder}/{number:05}.parquet", "wb")
+    if not opening.fs.exists(opening.path):
+        x, y = made_up(shape, shape.rows * number // count, shape.rows * (number + 1) // count, seed)
+        table = pyarrow.table({**{f"f{k}": column for k, column in enumerate(x.T)}, "label": y})
+        with opening as file:
+            pyarrow.parquet.write_table(table, file, use_dictionary=False)
 
 
 def loopback_bytes() -> int:
@@ -102,7 +125,7 @@ def files_written(folder: Path) -> Iterator[dict[Path, int]]:
     is_over = threading.Event()
 
     def watch() -> None:
-        while not is_over.wait(0.1):
+        while not is_over.wait(0.5):
             with suppress(OSError):
                 sizes.update({path: path.stat().st_size for path in folder.rglob("*") if path.is_file()})
 
@@ -137,7 +160,10 @@ def fit_muster(shape: Shape, data: tuple[Any, Any], options: argparse.Namespace)
     def live(event: dict[str, str]) -> None:
         variables = {f"MUSTER_{key.upper()}": value for key, value in event.items()}
         start = time.monotonic()
-        subprocess.run([sys.executable, "-m", "muster.worker", "--idle", "2"], env={**os.environ, **variables})
+        command = [sys.executable, "-m", "muster.worker", "--idle", "2", "--seconds", str(options.life or math.inf)]
+        end = options.life and options.life * (random.random() if random.random() < options.killed else 1)
+        with suppress(subprocess.TimeoutExpired):  # It has been killed.
+            subprocess.run(command, env={**os.environ, "OMP_NUM_THREADS": "1", **variables}, timeout=end)
         lives.append(time.monotonic() - start)
 
     def launch(event: dict[str, str]) -> None:
@@ -151,7 +177,8 @@ def fit_muster(shape: Shape, data: tuple[Any, Any], options: argparse.Namespace)
     log.addHandler(phases)
     with tempfile.TemporaryDirectory() as scratch, files_written(Path(scratch)) as sizes:
         tempfile.tempdir = scratch
-        settings = {"launch": launch if options.launched else None, "storage": scratch if options.storage else None}
+        settings = {"launch": launch if options.launched else None, "worker_memory": options.memory << 20}
+        settings["storage"] = scratch if options.storage == "" else options.storage
         with muster.Run(f"forest-{uuid.uuid4()}", options.workers, ttl=3600, **settings) as run:
             model = kind(shape.trees, max_depth=shape.depth, random_state=options.seed, growth="levels", run=run)
             model.fit(*data)
@@ -192,7 +219,11 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=8, help="or the peers' threads")
     parser.add_argument("--files", type=int, default=0, help="how many Parquet files Muster reads, instead of memory")
     parser.add_argument("--launched", action="store_true", help="start the workers as a platform would")
-    parser.add_argument("--storage", action="store_true", help="give the run a folder as its storage")
+    parser.add_argument("--life", type=float, help="after how many seconds a launched worker is killed")
+    parser.add_argument("--killed", type=float, default=0, help="the share of those that are killed sooner, unwarned")
+    parser.add_argument("--storage", nargs="?", const="", help="the run's storage: a URL, or else a temporary folder")
+    parser.add_argument("--lake", help="a URL under which the files are kept for later runs")
+    parser.add_argument("--memory", type=int, default=2048, help="of a worker, in MiB")
     parser.add_argument("--rows", type=int)
     parser.add_argument("--trees", type=int)
     parser.add_argument("--seed", type=int, default=0)
@@ -202,15 +233,18 @@ def main() -> None:
         subprocess.check_call([sys.executable, "-c", warming + "1, growth='levels').fit(x, x[:, 0] > 0.5)"])
     for name in options.shapes:
         shape = SHAPES[name]._replace(rows=options.rows or SHAPES[name].rows, trees=options.trees or SHAPES[name].trees)
-        (x, y), test = made_up(shape, shape.rows, options.seed), made_up(shape, min(TEST_ROWS, shape.rows), 10**6)
+        test = made_up(shape, 0, min(TEST_ROWS, shape.rows), 10**6)
         for system in options.systems:
             with tempfile.TemporaryDirectory() as folder:
+                if system == "muster" and options.files:
+                    data = saved(shape, options.seed, options.files, options.lake or folder), "label"
+                else:
+                    data = made_up(shape, 0, shape.rows, options.seed)
                 if system == "muster":
-                    data = (saved(x, y, options.files, Path(folder)), "label") if options.files else (x, y)
                     model, figures = fit_muster(shape, data, options)
                     vars(model).pop("feature_names_in_", None)
                 else:
-                    model, figures = fit_peer(system, shape, x, y, options)
+                    model, figures = fit_peer(system, shape, *data, options)
             predicted = (model.predict_proba if shape.classes else model.predict)(test[0])
             figures |= {
                 "score": round(model.score(*test), 4),
