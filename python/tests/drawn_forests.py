@@ -68,4 +68,8 @@ def drawn_forest(seed, trees=2):
         growth="levels",
         random_state=seed,
     )
+    if forest.bootstrap and seed % 5 == 0:
+        forest.set_params(max_samples=0.3)
+    if classes and seed % 3 == 0:
+        forest.set_params(criterion="entropy")
     return forest, (X, y, weights)

@@ -1,6 +1,8 @@
 """How often a fit reads its files, and what it does when reads fail or room is short."""
 
 import os
+import pickle
+import re
 import uuid
 
 import fsspec
@@ -8,11 +10,11 @@ import numpy
 import pandas
 import pytest
 from conftest import output_of, python
-from drawn_forests import counted, on_threads
+from drawn_forests import counted, nodes_of, on_threads
 
 import muster
 import muster.worker
-from muster._forest import files, front, retries, staff, table
+from muster._forest import files, front, harvest, retries, staff, table
 from muster._lake import Table
 from muster._run import storage
 from muster.sklearn import RandomForestRegressor, _training
@@ -190,9 +192,32 @@ def test_a_launched_run_with_no_storage_says_at_once_that_the_cluster_lacks_the_
     assert not surveys
 
 
+@pytest.mark.filterwarnings("ignore:the forest may take")
 def test_so_does_one_whose_trees_would_fill_the_nodes_heaps(run, lake):
     with on_threads() as night, pytest.raises(muster.DidNotHappenError, match="give the run storage="):
         RandomForestRegressor(200_000, growth="levels", run=night).fit(lake, "y")
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_an_absurdly_large_forest_is_named_before_it_grows(lake):
+    with pytest.raises(UserWarning, match=r"take 728 GB: raise min_samples_leaf"):
+        RandomForestRegressor(200_000, growth="levels").fit(lake, "y")
+
+
+@pytest.mark.parametrize("is_on_s3", [False, True])
+def test_trees_beyond_the_drivers_room_stay_in_storage_and_work_after_the_run(
+    run, lake, tmp_path, request, monkeypatch, caplog, is_on_s3
+):
+    folder = request.getfixturevalue("s3") if is_on_s3 else tmp_path
+    forest = RandomForestRegressor(5, max_features=1, growth="levels", random_state=0)
+    expected = nodes_of(forest.fit(lake, "y"))
+    monkeypatch.setattr(harvest, "_MOST_FETCHED_BYTES", 1)
+    with on_threads(storage=folder) as night:
+        forest.set_params(run=night).fit(lake, "y")
+    (kept,) = re.findall("4 of its trees stay in (.*) until", caplog.text)
+    system, path = fsspec.url_to_fs(kept, skip_instance_cache=True)
+    assert len(system.find(path)) == 4
+    assert nodes_of(pickle.loads(pickle.dumps(forest))) == expected
 
 
 LOOPS = """

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from typing import NamedTuple
 
 
@@ -25,3 +26,8 @@ class Recipe(NamedTuple):
     #: In place of Gini's impurity.
     by_entropy: bool = False
     min_impurity_decrease: float = 0.0
+
+    @property
+    def drawn_share(self) -> float:
+        """Of the rows, that a tree draws at least once."""
+        return -math.expm1(-self.sample_share) if self.bootstrap else 1.0

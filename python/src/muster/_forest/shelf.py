@@ -132,26 +132,38 @@ class FolderShelf(SharedShelf):
 
 class StorageShelf(SharedShelf):
     def __init__(self, folder: str) -> None:
-        self._folder = folder
+        self.folder = folder
 
     def write(self, data: bytes | memoryview) -> str:
         name = uuid.uuid4().hex
-        despite_failures(f"writing the forest's file {name} in storage", storage.write, self._folder, name, data)
+        despite_failures(f"writing the forest's file {name} in storage", storage.write, self.folder, name, data)
         return name
 
     def read(self, name: str, start: int = 0, end: int | None = None) -> bytes:
         try:
             doing = f"reading the forest's file {name} in storage"
-            return despite_failures(doing, storage.read, self._folder, name, start or None, end)
+            return despite_failures(doing, storage.read, self.folder, name, start or None, end)
         except FileNotFoundError:
             raise LostError(f"the forest's file {name} is gone from storage, or this worker sees another") from None
 
     def delete(self, name: str) -> None:
         with suppress(FileNotFoundError):  # Another attempt is deleting it too.
-            despite_failures(f"deleting the forest's file {name} in storage", storage.delete, self._folder, name)
+            despite_failures(f"deleting the forest's file {name} in storage", storage.delete, self.folder, name)
+
+    def copied(self, names: Sequence[str]) -> StorageShelf:
+        """A shelf that outlives this one."""
+        kept = StorageShelf(f"{self.folder}-trees")
+
+        def copy(name: str) -> None:
+            despite_failures(
+                f"copying the forest's file {name} in storage", storage.copy, self.folder, kept.folder, name
+            )
+
+        map_on_threads("muster-forest", _READS_AT_ONCE, copy, names)
+        return kept
 
     def prepare(self) -> None:
-        storage.write(self._folder, _MARKER, memoryview(b""))
+        storage.write(self.folder, _MARKER, memoryview(b""))
 
     def is_intact(self) -> bool:
         with suppress(LostError):
@@ -159,7 +171,7 @@ class StorageShelf(SharedShelf):
         return False
 
     def clear(self) -> None:
-        despite_failures("deleting the forest's files in storage", storage.delete_folder, self._folder)
+        despite_failures("deleting the forest's files in storage", storage.delete_folder, self.folder)
 
 
 class ClusterShelf(SharedShelf):

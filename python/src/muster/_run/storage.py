@@ -39,6 +39,14 @@ def read_into(data: memoryview, folder: str, name: str) -> None:
         file.readinto(data)
 
 
+def copy(folder: str, other_folder: str, name: str) -> None:
+    """Within one storage, which may do it by itself."""
+    (files, path), (_, other_path) = _locate(folder), _locate(other_folder)
+    if not _has_buckets(files):
+        files.makedirs(other_path, exist_ok=True)
+    files.cp_file(f"{path}/{name}", f"{other_path}/{name}")
+
+
 def delete(folder: str, name: str) -> None:
     files, path = _locate(folder)
     if files.exists(f"{path}/{name}"):

@@ -45,7 +45,7 @@ class Layout(NamedTuple):
         shares = workers // teams if workers >= fewest else math.ceil(fewest / workers) * workers
         shares = min(shares, max(fewest, row_count // _FEWEST_SHARE_ROWS), row_count, MAX_PARTS)
         batch = min(_TREES_IN_A_BATCH, math.ceil(trees / teams))
-        drawn = row_count / shares * (-math.expm1(-1) if binning.recipe.bootstrap else 1)
+        drawn = row_count / shares * binning.recipe.drawn_share
         group = max(1, min(batch, int(1.5 * most_rows / drawn)))
         most_packed = int(memory * _PACKS_SHARE) // (4 * record + _GROWING_BYTES_OF_A_ROW)
         pack_rows = min(most_packed, max(most_packed // 8, int(group * drawn / _PACKS_OF_A_MEMBER)))

@@ -18,6 +18,7 @@ from .._forest.binning import Binning
 from .._forest.crew import Crew, import_module
 from .._forest.edges import Edges
 from .._forest.front import Front, key_of
+from .._forest.harvest import BYTES_OF_A_LEAF, Harvest, most_leaves, warn_if_absurd
 from .._forest.job import Job
 from .._forest.out_of_bag import Forest, out_of_bag, out_of_bag_in_parts
 from .._forest.recipe import Recipe
@@ -47,8 +48,8 @@ _CELLS_PER_CALL = 2_000_000
 _MOST_CELLS_FOR_THREAD = 200_000_000
 #: How many bins a core looks at in the time of one exact value.
 _BINS_FOR_A_CELL = 10
-#: On the shelf: of a row beside its bins, and of a leaf of a regression's tree with its parent.
-_OTHER_BYTES_OF_A_ROW, _BYTES_OF_A_LEAF = 13, 80
+#: On the shelf, beside its bins.
+_OTHER_BYTES_OF_A_ROW = 13
 
 
 def growth_for(summary: Summary) -> str:
@@ -172,19 +173,17 @@ class Training(ExitStack):
     def _by_levels(self, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
         recipe, features = self._recipe, self._summary.feature_count
         _trees.stump(recipe, 0, features, numpy.zeros(recipe.classes or 1))  # Fails now if scikit-learn's do not fit.
+        warn_if_absurd(recipe, self._summary.row_count)
         surveyors, binners = self._prepare_front(self._fits(2 * features))  # A wide column takes two bytes.
         binning, mean = self._choose_binning(surveyors, names)
         self._parts = self._front.parts(binners, binning, with_out_of_bag)
         _log.debug("binned")
-        parcels: list[Parcel] = []
-
-        def fetched() -> Iterator[Any]:
-            for parcel in self._grown(binning):
-                parcels.append(parcel)
-                yield self._staff.shelf.get(parcel)
-
-        grown, self._forest = self._with_progress(fetched()), Forest(binning, parcels, mean)
-        return _trees.LazyTrees.of(grown, partial(_trees.from_bins, recipe, binning, features, mean))
+        harvest = Harvest(self._staff.shelf)
+        grown = self._with_progress(map(harvest.take, self._grown(binning)))
+        self._forest = Forest(binning, harvest.parcels, mean)
+        self.push(lambda kind, _error, _trace: harvest.save_from_clearing() if kind is None else None)
+        convert = partial(_trees.from_bins, recipe, binning, features, mean)
+        return _trees.LazyTrees.of(grown, lambda load: convert(load()))
 
     def _fits(self, row_bytes: int) -> bool:
         """Whether one worker can hold the table. A process with no run has room for the bins of the rows it holds."""
@@ -216,8 +215,7 @@ class Training(ExitStack):
     def _least_bytes_on_shelf(self) -> int:
         """A classifier's trees may be small, however many the rows."""
         recipe, table = self._recipe, self._summary
-        leaves = min(table.row_count // (2 * recipe.min_samples_leaf), 1 << min(recipe.max_depth or 40, 40))
-        trees = 0 if recipe.classes else self._trees * leaves * _BYTES_OF_A_LEAF // 2
+        trees = 0 if recipe.classes else most_leaves(recipe, table.row_count) * BYTES_OF_A_LEAF
         return table.row_count * (table.feature_count + _OTHER_BYTES_OF_A_ROW) + trees
 
     def _choose_binning(self, staff: Staff, names: Sequence[object]) -> tuple[Binning, Array]:

@@ -35,7 +35,7 @@ class LazyTrees(UserList[Any]):
     """A list that makes its trees when it is first used, since they take four times the room of those on bins."""
 
     @classmethod
-    def of(cls, grown: list[BinnedTree], convert: Callable[[BinnedTree], Any]) -> LazyTrees:
+    def of(cls, grown: list[Any], convert: Callable[[Any], Any]) -> LazyTrees:
         trees = cls.__new__(cls)
         vars(trees).update(_grown=grown, _convert=convert, _converting=threading.Lock())
         return trees

@@ -1,0 +1,67 @@
+"""A fit's finished trees. The driver fetches as many as it has room for, and the others stay in storage."""
+
+from __future__ import annotations
+
+import logging
+import warnings
+from typing import Callable
+
+from .._errors import without_secrets
+from .recipe import Recipe
+from .shelf import Parcel, Shelf, StorageShelf
+from .table import Tree
+
+#: Of a driver's 2 GB.
+_MOST_FETCHED_BYTES = 1 << 30
+#: Of a leaf and its parent: at least so many on the shelf, and about so many in scikit-learn's form.
+BYTES_OF_A_LEAF, _PLAIN_BYTES_OF_A_LEAF = 40, 144
+_ABSURD_BYTES = 100 * 10**9
+#: Of the leaves that its limits allow, a classifier's tree has about this share if a fifth of the labels are noise.
+_CLASSIFIERS_SHARE = 1 / 8
+
+
+class Harvest:
+    def __init__(self, shelf: Shelf) -> None:
+        self._shelf = shelf
+        self.parcels: list[Parcel] = []
+        self._fetched_bytes = 0
+        self._left: list[str] = []
+
+    def take(self, parcel: Parcel) -> Callable[[], Tree]:
+        self.parcels.append(parcel)
+        if (
+            self._fetched_bytes > _MOST_FETCHED_BYTES
+            and isinstance(self._shelf, StorageShelf)
+            and isinstance(parcel, str)
+        ):
+            self._left.append(parcel)
+            return lambda: self._shelf.get(parcel)
+        tree: Tree = self._shelf.get(parcel)
+        self._fetched_bytes += tree.splits.nbytes + tree.leaves.nbytes
+        return lambda: tree
+
+    def save_from_clearing(self) -> None:
+        """The last thing that a fit does with its shelf."""
+        if self._left and isinstance(self._shelf, StorageShelf):
+            self._shelf = kept = self._shelf.copied(self._left)
+            logging.getLogger("muster").warning(
+                "The forest is large, so %d of its trees stay in %s until the model is first used. Delete that folder"
+                " once you have saved the model",
+                len(self._left),
+                without_secrets(kept.folder),
+            )
+
+
+def most_leaves(recipe: Recipe, row_count: int) -> int:
+    """Of all the trees, if no node is pure."""
+    drawn = row_count * recipe.drawn_share
+    return len(recipe.seeds) * min(int(drawn / recipe.min_samples_leaf), 1 << min(recipe.max_depth or 40, 40))
+
+
+def warn_if_absurd(recipe: Recipe, row_count: int) -> None:
+    leaves = most_leaves(recipe, row_count) * (_CLASSIFIERS_SHARE if recipe.classes else 1)
+    if (size := leaves * (_PLAIN_BYTES_OF_A_LEAF + 16 * recipe.classes)) > _ABSURD_BYTES:
+        warnings.warn(
+            f"the forest may take {size / 1e9:,.0f} GB: raise min_samples_leaf, or set max_samples or max_depth",
+            stacklevel=2,
+        )
