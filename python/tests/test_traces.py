@@ -34,7 +34,7 @@ class ScriptedNode:
         """A trace takes every turn itself."""
 
     def run(self, request):
-        request.keep_lease = None  # No thread renews in simulated time.
+        request.keep_lease = request.note_lease = None  # No thread renews in simulated time.
         self.engine.submit(request, self.now)
         return request
 

@@ -65,6 +65,7 @@ def without_secrets(text: str) -> str:
 
 _SINCE_VERSION_7 = (
     "map get-all",
+    "queue forfeit",
     "queue put-all",
     "queue receive-many",
     "queue try-receive-many",

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from .._typing import Literal
+from .._wire.primitives import text
 
 #: A "watch" waits, and changes nothing. An "arrival" is anonymous and waits, and an "arrive" is one that does not wait.
 #: A "named arrival" counts once however often it is made. What a deployed type's method does is "unknown".
@@ -25,6 +26,9 @@ MethodEffect = Literal[
     "release",
     "bare lease",
 ]
+
+#: What an operation on a semaphore begins with. A permit guards what its holder may still be using, so it has no will.
+SEMAPHORE = text("semaphore")
 
 READS = frozenset(("read", "watch"))
 #: These leave their caller holding a lease.

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import time
 from collections import OrderedDict
 
@@ -52,10 +51,9 @@ class Lease:
     #: Whether its holder can no longer end it.
     is_left: Callable[[], bool] | None = None
 
-    def __init__(self, target: bytes, method: str, arguments: tuple[object, ...], now: float) -> None:
+    def __init__(self, target: bytes, key: bytes, method: str, arguments: tuple[object, ...], now: float) -> None:
         self.target = target
-        #: The clock tells clones of one snapshot apart.
-        self.key = (int.from_bytes(os.urandom(16), "big") ^ time.time_ns()).to_bytes(16, "big")
+        self.key = key
         self.request = Call(self.operation(method, *arguments))
         self.request.may_change_number, self.request.result_use = False, "not kept"
         #: The latest calls that began or renewed it.
@@ -214,8 +212,11 @@ class Leasing(Debtor):
         request = self.request
         method = {"acquire": "acquire", "poll": "try-receive"}.get(request.effect, "receive")
         method += "-many" * self.wants_many()
-        lease = Lease(frames.target_of(request.operation), method, self._amount() + self._lost, self.procedures.now)
+        target, now = frames.target_of(request.operation), self.procedures.now
+        lease = Lease(target, self.procedures.lease_keys.draw(now), method, self._amount() + self._lost, now)
         lease.request.wait_limit_at = request.wait_limit_at
+        if request.note_lease is not None:
+            request.note_lease(lease)
         return lease
 
     def _ttl_millis(self) -> int | None:

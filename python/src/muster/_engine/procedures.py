@@ -10,6 +10,7 @@ from .._typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from .._wire.frames import Result
 from . import outcomes
 from .calls import Call, Calls
+from .lease_keys import LeaseKeys
 from .request import Request
 from .timing import NEVER
 
@@ -150,6 +151,7 @@ class Procedures:
 
     def __init__(self, calls: Calls, chosen_deadline: float | None) -> None:
         self.calls = calls
+        self.lease_keys = LeaseKeys()
         self.default_deadline = chosen_deadline or _USUAL_DEADLINE
         self._is_patient = chosen_deadline is None
         self.live: dict[Procedure, None] = {}

@@ -53,6 +53,8 @@ class Request(Generic[T]):
     good_until = NEVER
     #: Has the lease that it is granted renewed from then on.
     keep_lease: Callable[[Any], None] | None = None
+    #: Is told of each lease that it asks for.
+    note_lease: Callable[[Any], None] | None = None
     #: How many exceptions signal handlers had raised when it was asked for, and whether they run on that thread.
     signals_raised = 0
     meets_signals = False

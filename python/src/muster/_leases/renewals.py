@@ -12,8 +12,9 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, suppre
 from functools import partial
 from time import monotonic
 
-from .._engine.leases import RENEW_EVERY, RENEWAL_TICK, Lease, LeaseName
+from .._engine.leases import RENEW_EVERY, RENEWAL_TICK, TERM, Lease, LeaseName
 from .._engine.request import Options, Request
+from .._engine.timing import NEVER
 from .._errors import MusterError, Status
 from .._leased import Delivery
 from .._typing import TYPE_CHECKING, Any, Callable, Protocol
@@ -66,6 +67,18 @@ class _Courier(ExitStack):
             self._is_apart ^= late and self._own.blocks
 
 
+class _Wait:
+    """A request for a lease, which needs a will even before its grant: a dead waiter would be given the next item."""
+
+    def __init__(self, lease: Lease) -> None:
+        self.lease = weakref.ref(lease)
+        self.is_covered = False
+
+    def goes_on(self) -> bool:
+        lease = self.lease()
+        return lease is not None and lease.request.result is None and monotonic() < lease.renews_at + TERM
+
+
 class LeaseKeeper:
     """Renews the items and permits that callers hold. It takes no lock, which a signal's exception could leave held."""
 
@@ -76,6 +89,7 @@ class LeaseKeeper:
         self._cover = Cover(own)
         #: The thread that does the work, under None.
         self._claim: dict[None, object] = {}
+        self._waits: dict[_Wait, None] = {}
 
     def keeping(self, operation: bytes, is_kept: bool, grant: Any) -> Any:
         """Passes on a grant, whose lease is held by now."""
@@ -89,9 +103,17 @@ class LeaseKeeper:
 
     def keep(self, lease: Lease) -> None:
         """May come in the turn that finds the grant, since other work may keep the GIL before the caller wakes."""
+        self._start()
+        self._cover.add(lease, lease.operation("renew"), RENEW_EVERY, lease.renews_at)
+
+    def note_request(self, lease: Lease) -> None:
+        """The standby is told only of those that are still waiting at the next tick."""
+        self._waits[_Wait(lease)] = None
+        self._start()
+
+    def _start(self) -> None:
         if not self._claim:
             _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
-        self._cover.add(lease, lease.operation("renew"), RENEW_EVERY, lease.renews_at)
 
     def _run(self) -> None:
         own_claim = object()
@@ -106,10 +128,21 @@ class LeaseKeeper:
 
     def _sweep(self) -> None:
         if self._own.pid == os.getpid():
-            self._cover.keep_only(lambda lease: lease.name() in self._held)
+            self._cover_waits()
+            self._cover.keep_only(
+                lambda each: each in self._waits if type(each) is _Wait else each.name() in self._held
+            )
+
+    def _cover_waits(self) -> None:
+        for wait in self._waits.copy():
+            if not wait.goes_on():
+                del self._waits[wait]
+            elif not wait.is_covered and (lease := wait.lease()) is not None:
+                wait.is_covered = True
+                self._cover.add(wait, lease.operation("renew"), RENEW_EVERY, NEVER)
 
     def _is_needed(self) -> bool:
-        has_work = bool(self._held) or not self._cover.is_empty()
+        has_work = bool(self._held or self._waits) or not self._cover.is_empty()
         return has_work and self._own.pid == os.getpid()  # A green thread lives on in a forked child.
 
     def _renew_those_due(self, courier: _Courier) -> None:

@@ -1,6 +1,6 @@
 """A second process, which renews the leases that this one is late with, as when a call keeps the GIL.
 
-It is told of each lease before the holder gets that, and of each renewal. So it usually never connects.
+It is told of each lease before the holder gets that, and of each renewal. It also leaves the holder's `wills`.
 """
 
 from __future__ import annotations
@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 
 MOST_MESSAGE_BYTES = 1 << 20
 #: The standby's descriptors. It ends when the lifeline does.
-INBOX, LIFELINE = 3, 4
+INBOX, LIFELINE, LOCKER_IN, LOCKER_OUT = 3, 4, 5, 6
 #: A scheduler may send these to all of a job's processes, and the program may survive them.
 _IGNORING_SIGNALS = "trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU"
 #: Through a shell that exits, so that the program has no child of which it does not know.
@@ -154,6 +154,8 @@ class _Standby:
     def __init__(self) -> None:
         #: This process's ends of the inbox and the lifeline, under None.
         self._ends: dict[None, tuple[_socket.socket, _socket.socket]] = {}
+        #: The same for the locker, which outlasts any one standby.
+        self._locker: dict[None, tuple[_socket.socket, _socket.socket]] = {}
         self._may_start_at = -NEVER
         #: By their numbers, the messages that a new standby must be given.
         self.told: dict[int, _Message] = {}
@@ -182,7 +184,7 @@ class _Standby:
 
     def forget(self) -> None:
         """A forked child must not keep its parent's standby alive."""
-        for end in self._ends.pop(None, ()):
+        for end in (*self._ends.pop(None, ()), *self._locker.pop(None, ())):
             end.close()
         self.told.clear()
         self._may_start_at = -NEVER
@@ -228,7 +230,8 @@ class _Standby:
             inbox.setsockopt(_socket.SOL_SOCKET, _socket.SO_RCVBUF, MOST_MESSAGE_BYTES)
             if not self._ends:
                 # The ends are shared only once it runs, since a thread that has used them may then keep the GIL.
-                shell = _spawn(inbox.fileno(), lifeline.fileno())
+                locker = self._locker.get(None) or self._locker.setdefault(None, _new_locker())
+                shell = _spawn(inbox.fileno(), lifeline.fileno(), *(end.fileno() for end in locker))
                 self._ends.setdefault(None, (outbox, held_end))
                 with suppress(ChildProcessError):  # The program may reap all its children.
                     posix.waitpid(shell, 0)
@@ -247,9 +250,23 @@ def standby_command(holder: int) -> list[str]:
     return [sys.executable, "-S", "-c", _PROGRAM, sources, str(holder)]
 
 
-def _spawn(inbox: int, lifeline: int) -> int:
+def _new_locker() -> tuple[_socket.socket, _socket.socket]:
+    """Its descriptors are above those that the standby knows it by, so that giving it one cannot replace the other."""
+    from fcntl import F_DUPFD_CLOEXEC, fcntl
+
+    ends = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_DGRAM)
+    try:
+        first, second = (_socket.socket(fileno=fcntl(end, F_DUPFD_CLOEXEC, LOCKER_OUT + 1)) for end in ends)
+    finally:
+        for end in ends:
+            end.close()
+    return first, second
+
+
+def _spawn(inbox: int, lifeline: int, locker_in: int, locker_out: int) -> int:
     command = ["sh", "-c", _IN_BACKGROUND, "sh", *standby_command(os.getpid())]
-    files = [(os.POSIX_SPAWN_DUP2, inbox, 0), (os.POSIX_SPAWN_DUP2, lifeline, 1)]
+    places = {inbox: 0, lifeline: 1, locker_in: LOCKER_IN, locker_out: LOCKER_OUT}
+    files = [(os.POSIX_SPAWN_DUP2, own, its) for own, its in places.items()]
     environment = {**os.environ, "PYTHONPATH": ""}
     # In a group of its own, since the program may survive a signal to its group.
     return posix.posix_spawn("/bin/sh", command, environment, file_actions=files, setpgroup=0)

@@ -19,8 +19,17 @@ from .._typing import Any
 from .pace import Pace
 from .reaping import take_standbys_name
 from .renewals import send_together
-from .standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, SECONDS_BETWEEN_STARTS, shared_clock, standby_command
+from .standby import (
+    INBOX,
+    LIFELINE,
+    LOCKER_OUT,
+    MOST_MESSAGE_BYTES,
+    SECONDS_BETWEEN_STARTS,
+    shared_clock,
+    standby_command,
+)
 from .understudy import Understudy, inherited_messages
+from .wills import Wills, will_for
 
 _TICK = 0.1
 #: By then its holder may start another.
@@ -33,6 +42,7 @@ class _Lease:
     def __init__(self, message: Any, earlier: _Lease | None) -> None:
         self.message, terms = message, message.terms
         self.settings, self.renewal, self.period = terms.settings, terms.renewal, terms.period
+        self.will = will_for(terms.renewal)
         self.due = terms.due + terms.period / 2
         self.pace: Pace = earlier.pace if earlier is not None and earlier.period == self.period else Pace(self.period)
 
@@ -98,20 +108,33 @@ def _end(understudy: Understudy) -> None:
     os._exit(0)
 
 
-def _end_with_holder(understudy: Understudy) -> None:
+def _wills_of(clients: dict[int, _Client]) -> dict[int, tuple[bytes, list[bytes]]]:
+    wanted = {}
+    for number, client in clients.copy().items():
+        leases = list(client.leases.copy().values())[::-1]
+        if wills := list(dict.fromkeys(lease.will for lease in leases if lease.will is not None)):
+            wanted[number] = leases[0].settings, wills
+    return wanted
+
+
+def _end_with_holder(understudy: Understudy, wills: Wills) -> None:
     """First says that it is ready. The holder leaves that unread, so its end resets the connection."""
     with suppress(OSError):
         os.write(LIFELINE, b"!")
         os.read(LIFELINE, 1)
-    _end(understudy)
+    try:
+        wills.complete(has_unread=lambda: _has_message(0))
+    finally:
+        _end(understudy)
 
 
-def _watch(clients: dict[int, _Client], holder: int, understudy: Understudy) -> None:
+def _watch(clients: dict[int, _Client], holder: int, understudy: Understudy, wills: Wills) -> None:
     while True:
         time.sleep(_TICK)
         understudy.replace_if_dead()
         for client in clients.copy().values():
             client.review(holder)
+        wills.review()
 
 
 def _has_message(within: float) -> bool:
@@ -151,7 +174,7 @@ def serve() -> None:
     def live_messages() -> list[Any]:
         return [lease.message for client in clients.copy().values() for lease in client.leases.copy().values()]
 
-    os.closerange(LIFELINE + 1, _MOST_DESCRIPTORS)
+    os.closerange(LOCKER_OUT + 1, _MOST_DESCRIPTORS)
     take_standbys_name()
     clients: dict[int, _Client] = {}
     holder = int(sys.argv[2])
@@ -159,10 +182,11 @@ def serve() -> None:
         _heed(message, clients)
     understudy = Understudy(standby_command(holder), live_messages)
     try:
-        threading.Thread(target=_end_with_holder, args=(understudy,), daemon=True).start()
-        threading.Thread(target=_watch, args=(clients, holder, understudy), daemon=True).start()
+        wills = Wills(lambda: _wills_of(clients))
+        threading.Thread(target=_end_with_holder, args=(understudy, wills), daemon=True).start()
+        threading.Thread(target=_watch, args=(clients, holder, understudy, wills), daemon=True).start()
         _listen(clients, holder, understudy)
         if clients:
-            _end_with_holder(understudy)
+            _end_with_holder(understudy, wills)
     finally:  # After an error too, which a successor would only repeat.
         _end(understudy)

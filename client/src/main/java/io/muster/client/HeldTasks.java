@@ -2,6 +2,7 @@ package io.muster.client;
 
 import io.muster.client.engine.calls.CallOptions;
 import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.leases.LeaseHolder;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.time.Duration;
@@ -41,6 +42,7 @@ final class HeldTasks {
     private int grants;
     private boolean leaseEnded;
     private boolean released;
+    private boolean hasWill;
 
     /** A body hears that its set has ended only from renewals, so they go on for it even without a lease. */
     private boolean isInBody;
@@ -73,11 +75,19 @@ final class HeldTasks {
         first = unsent = 0;
         grants++;
         leaseEnded = false;
+        if (!hasWill) {
+            hasWill = true;
+            caller.engine().wills().add(holder());
+        }
         caller.engine().heartbeats().start(renewal, lease.dividedBy(RENEWALS_PER_LEASE));
     }
 
     synchronized boolean mayFinishTogether() {
         return asGranted.length > tasks.length;
+    }
+
+    private LeaseHolder holder() {
+        return new LeaseHolder(TaskCalls.TYPE, name, worker);
     }
 
     /** Why no attempt can count any more, if a renewal has found that. */
@@ -174,6 +184,10 @@ final class HeldTasks {
         Request<Object> release;
         synchronized (this) {
             released = true;
+            if (hasWill) {
+                hasWill = false;
+                caller.engine().wills().remove(holder());
+            }
             caller.engine().heartbeats().stop(renewal);
             if (isEmpty() && !holdsParts) {
                 return CompletableFuture.completedFuture(0L);

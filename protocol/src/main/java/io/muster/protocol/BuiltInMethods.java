@@ -37,6 +37,7 @@ public final class BuiltInMethods {
     /** Each is a type and a method. */
     public static final Set<String> SINCE_VERSION_7 = Set.of(
             "map get-all",
+            "queue forfeit",
             "queue put-all",
             "queue receive-many",
             "queue try-receive-many",

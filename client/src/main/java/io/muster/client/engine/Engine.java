@@ -17,6 +17,7 @@ import io.muster.client.engine.calls.OpenRequests;
 import io.muster.client.engine.calls.Request;
 import io.muster.client.engine.calls.Request.Kind;
 import io.muster.client.engine.calls.Result;
+import io.muster.client.engine.leases.LeaseHolder;
 import io.muster.client.engine.leases.OwedCalls;
 import io.muster.client.engine.leases.OwnLeases;
 import io.muster.client.engine.named.NamedClient;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * One client. Every request, tick and event of a link is handled under this object's lock, and ends by sending what
  * can be sent. Futures are completed after the lock has been released. Only closing blocks.
  */
-public final class Engine implements Request.Owner, SpareConnection.Carrier, ClientEvents {
+public final class Engine implements Request.Owner, SpareConnection.Carrier, Wills.Lifeline, ClientEvents {
 
     /** A tick that is later than this means that the process was paused. */
     private static final long LATE = 50 * MILLIS;
@@ -68,6 +69,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
     private final ClientTransport transport;
     private final Heartbeats heartbeats;
     private final SpareConnection spare;
+    private final Wills wills;
     private final TaskHistory taskHistory = new TaskHistory();
 
     private @Nullable Leasing leasing;
@@ -99,6 +101,11 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         transport = new ClientTransport(settings, learned, environment, calls, seenEras, this);
         heartbeats = new Heartbeats(environment);
         spare = new SpareConnection(() -> new Engine(settings, learned, environment.another()));
+        wills = new Wills(environment, () -> {
+            Engine lifeline = new Engine(settings.withoutName(), learned, environment.another());
+            lifeline.transport.linger(Wills.LINGER);
+            return lifeline;
+        });
     }
 
     /** Starts a request. If the queue is over its bound, returns something for the caller's thread to wait for. */
@@ -135,6 +142,23 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
     /** Blocks while leases and items are being given back, and throws if an item is left over. A thread that may not, logs that. */
     @Override
     public void close() {
+        CompletableFuture<@Nullable MusterException> mine = beginClosing();
+        if (!environment.mayBlock()) {
+            var unused = mine.thenAccept(failure -> Optional.ofNullable(failure).ifPresent(environment::report));
+            return;
+        }
+        MusterException failure = mine.join(); // An interrupt is what often brings a thread here.
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    @Override
+    public void closeWithoutWaiting() {
+        var unused = beginClosing();
+    }
+
+    private CompletableFuture<@Nullable MusterException> beginClosing() {
         CompletableFuture<@Nullable MusterException> mine = new CompletableFuture<>();
         handle(now -> {
             if (finalRefusal == null && closed == null) {
@@ -146,14 +170,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
                 var unused = closed.thenRun(() -> mine.complete(null));
             }
         });
-        if (!environment.mayBlock()) {
-            var unused = mine.thenAccept(failure -> Optional.ofNullable(failure).ifPresent(environment::report));
-            return;
-        }
-        MusterException failure = mine.join(); // An interrupt is what often brings a thread here.
-        if (failure != null) {
-            throw failure;
-        }
+        return mine;
     }
 
     /**
@@ -204,6 +221,10 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
 
     public long nanoTime() {
         return environment.nanoTime();
+    }
+
+    public LeaseHolder.Register wills() {
+        return wills;
     }
 
     public Heartbeats heartbeats() {
@@ -304,6 +325,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         MusterException items = leasing == null ? null : leasing.leftOver(transport.describe());
         leftOver = items != null ? items : owed.failure(); // Items come first, since only the error holds them.
         transport.close(now);
+        wills.close();
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
 
@@ -373,7 +395,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
 
     private Leasing leasing() {
         if (leasing == null) {
-            leasing = new Leasing(open, new OwnLeases(calls, owed, environment, this::sendApart), owed, named);
+            leasing = new Leasing(open, new OwnLeases(calls, owed, environment, this::sendApart, wills), owed, named);
         }
         return leasing;
     }
@@ -404,5 +426,6 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         mayBeInDoubt = named != null && named.isInDoubt();
         open.refuseAll(finalRefusal, environment.nanoTime());
         transport.close(environment.nanoTime());
+        wills.close();
     }
 }

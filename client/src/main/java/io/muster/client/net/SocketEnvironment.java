@@ -69,6 +69,11 @@ public final class SocketEnvironment implements Environment {
     }
 
     @Override
+    public boolean leavesWills() {
+        return hasSpareSockets();
+    }
+
+    @Override
     public void wakeAt(long nanos, Runnable tick) {
         loop.wakeAt(alarm, nanos, tick);
     }

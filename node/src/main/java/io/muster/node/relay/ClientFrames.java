@@ -130,6 +130,11 @@ final class ClientFrames implements SessionHost {
     }
 
     @Override
+    public void onClosedByClient(Session session) {
+        relay.wills.onClosedByClient(session);
+    }
+
+    @Override
     public boolean isBulk(int frameLength) {
         return relay.budget.isBulk(frameLength);
     }

@@ -41,6 +41,7 @@ public final class Relay {
     final RelayCombiner combiner;
     final TaskPort tasks;
     final TurnDesk turns;
+    final Wills wills;
     final Admission admission;
     final CallRunner runner;
     final RelayEras eras;
@@ -83,6 +84,7 @@ public final class Relay {
 
         combiner = new RelayCombiner(this, piles);
         tasks = new TaskPort(this, batchers, thread);
+        wills = new Wills(home, tasks, budget);
         admission = new Admission(home, tasks, staleStampMillis);
 
         eras = new RelayEras(batchers.sources);
@@ -147,12 +149,17 @@ public final class Relay {
     }
 
     public boolean hasPending() {
-        return !pending.isEmpty() || needsTicks();
+        return !pending.isEmpty() || !wills.isEmpty() || needsTicks();
     }
 
     /** If not, a turn every {@link #RESTING_TICK_MILLIS} will do for the calls that are pending. */
     public boolean needsTicks() {
-        return !resender.onlyWaits() || !intake.isIdle() || !combiner.isIdle() || !tasks.isIdle() || replies.hasBulk();
+        return !resender.onlyWaits()
+                || !intake.isIdle()
+                || !combiner.isIdle()
+                || !tasks.isIdle()
+                || !wills.isIdle()
+                || replies.hasBulk();
     }
 
     /** Whether calls are waiting to be let in. */
@@ -186,6 +193,7 @@ public final class Relay {
         resender.scanIfDue(now);
         intake.turn(now);
         combiner.turn(runner::begin);
+        wills.turn(now);
         tasks.turn();
         cohortTracker.flush();
         sender.flush();

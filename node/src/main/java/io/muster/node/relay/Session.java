@@ -222,6 +222,14 @@ public final class Session implements BulkSender {
         sendFrame(Frames.PONG, out -> out.varint(home.announcedTime()).bool(inLine && host.isMakingProgress()));
     }
 
+    /** As {@link #closed}, for a connection whose far end has closed or reset it. */
+    public void closedByClient() {
+        if (!closed && !toldToMove) {
+            host.onClosedByClient(this);
+        }
+        closed();
+    }
+
     /** The connection is gone. Its calls may still take effect, and its waits stay in their objects. */
     public void closed() {
         closed = true;

@@ -14,6 +14,9 @@ interface SessionHost {
 
     void onClosed(Session session);
 
+    /** Comes before that, if the node neither closed the connection nor asked its client to leave. */
+    void onClosedByClient(Session session);
+
     boolean isBulk(int frameLength);
 
     Inlets inlets();

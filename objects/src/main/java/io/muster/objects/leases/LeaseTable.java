@@ -3,9 +3,7 @@ package io.muster.objects.leases;
 import io.muster.objects.core.RecordRuns;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -32,7 +30,7 @@ final class LeaseTable {
             .thenComparingLong(LeaseEntry::waiter);
 
     // A cluster may have millions of idle queues, so these are made only while there are leases.
-    private Map<UUID, LeaseEntry> byKey = Collections.emptyMap();
+    private NavigableMap<UUID, LeaseEntry> byKey = Collections.emptyNavigableMap();
     private NavigableMap<Long, LeaseEntry> granted = Collections.emptyNavigableMap();
     private NavigableMap<Long, LeaseEntry> waiting = Collections.emptyNavigableMap();
     private NavigableSet<LeaseEntry> byExpiry = Collections.emptyNavigableSet();
@@ -59,6 +57,13 @@ final class LeaseTable {
     @Nullable
     LeaseEntry withKey(UUID key) {
         return byKey.get(key);
+    }
+
+    /** Those whose keys begin with the holder. */
+    List<LeaseEntry> ofHolder(long holder) {
+        UUID first = new UUID(holder, Long.MIN_VALUE);
+        return List.copyOf(byKey.subMap(first, true, new UUID(holder, Long.MAX_VALUE), true)
+                .values());
     }
 
     @Nullable
@@ -103,7 +108,7 @@ final class LeaseTable {
 
     void add(LeaseEntry lease) {
         if (size() == 0) {
-            byKey = new HashMap<>();
+            byKey = new TreeMap<>();
             granted = new TreeMap<>();
             waiting = new TreeMap<>();
             byExpiry = new TreeSet<>(BY_EXPIRY);
@@ -120,7 +125,9 @@ final class LeaseTable {
     }
 
     void remove(LeaseEntry lease) {
-        byKey.remove(lease.key());
+        if (lease.key() != null) {
+            byKey.remove(lease.key());
+        }
         if (lease.isGranted()) {
             granted.remove(lease.number());
         } else {
@@ -128,7 +135,7 @@ final class LeaseTable {
         }
         byExpiry.remove(lease);
         if (size() == 0) {
-            byKey = Collections.emptyMap();
+            byKey = Collections.emptyNavigableMap();
             granted = Collections.emptyNavigableMap();
             waiting = Collections.emptyNavigableMap();
             byExpiry = Collections.emptyNavigableSet();

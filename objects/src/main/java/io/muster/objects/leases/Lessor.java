@@ -10,6 +10,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,15 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
             serve(call);
         }
         call.complete(CommonResults.of(true));
+    }
+
+    /** Ends a dead holder's leases as their expiry would, but for those with terms. Without a holder it does nothing. */
+    final void forfeit(Arguments arguments, Invocation call) {
+        List<LeaseEntry> ofHolder = arguments.hasMore() ? leases.ofHolder(arguments.integer("HOLDER")) : List.of();
+        arguments.end();
+        ofHolder.stream().filter(lease -> !lease.hasTerm()).forEach(lease -> end(lease, call));
+        serve(call);
+        call.complete(CommonResults.NULL);
     }
 
     final LeaseEntry onlyArgument(Arguments arguments) {

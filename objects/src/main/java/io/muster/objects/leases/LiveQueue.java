@@ -20,6 +20,7 @@ import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.WillCalls;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -55,7 +56,17 @@ public final class LiveQueue extends Lessor {
                             Map.entry("confirm", SHRINKS),
                             Map.entry("confirm-take", SHRINKS),
                             Map.entry("confirm-poll", SHRINKS)))
-            .withMethodsSince(7, Map.of(PUT_ALL, GROWS, "receive-many", SHRINKS, "try-receive-many", SHRINKS));
+            .withMethodsSince(
+                    7,
+                    Map.of(
+                            PUT_ALL,
+                            GROWS,
+                            "receive-many",
+                            SHRINKS,
+                            "try-receive-many",
+                            SHRINKS,
+                            WillCalls.FORFEIT,
+                            SHRINKS));
 
     private static final long MAX_BYTES = 2L << 30;
 
@@ -197,6 +208,7 @@ public final class LiveQueue extends Lessor {
             case "renew" -> renew(arguments, call);
             case "release" -> release(arguments, call);
             case LeaseCalls.LET_GO -> letGo(arguments, call);
+            case WillCalls.FORFEIT -> forfeit(arguments, call);
             case "confirm" -> {
                 confirm(grantIn(arguments), call);
                 call.complete(CommonResults.of(true));

@@ -83,6 +83,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     private @Nullable ChannelHandlerContext context;
     private boolean channelHasQueue;
     private boolean paused;
+    private boolean isDropped;
     private boolean readsBulk;
     private boolean hasInvitedBulk;
     private @Nullable Future<?> reassurance;
@@ -263,7 +264,17 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
         arriving.release();
         memory.unsent.giveBack(backlogBytes);
         backlogBytes = 0;
-        session.closed();
+        if (isDropped) {
+            session.closed();
+        } else {
+            session.closedByClient();
+        }
+    }
+
+    /** The node ends the connection by itself, which says nothing of whether its client lives. */
+    private void drop() {
+        isDropped = true;
+        channel().close();
     }
 
     @Override
@@ -287,7 +298,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
                     ? 0
                     : host.writer().writeBare(bareSocket, head, headLength, result);
             if (channelHasQueue && !DirectMemory.OF_NODE.hasRoomFor(length, Use.CLIENT)) {
-                channel().close();
+                drop();
             } else if (written < length && channel().isActive()) {
                 channelHasQueue = host.writer().write(channel(), head, headLength, result, written);
                 countBacklog();
@@ -368,7 +379,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
             long patience = host.idleMillis() * (session.awaitsAnswers() ? PATIENCE_WITH_CALLS : 1);
             boolean inTransfer = paused || readsBulk || arriving.isInLine() || holdsMemory();
             if (!inTransfer && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardAt) >= patience) {
-                channel().close();
+                drop();
             } else {
                 silenceCheck = checkSilenceLater();
             }
@@ -383,7 +394,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
         if (backlog < backlogBytes) {
             memory.unsent.giveBack(backlogBytes - backlog);
         } else if (!memory.unsent.tryTake(backlog - backlogBytes, Fill.ALL)) {
-            channel().close();
+            drop();
             return;
         }
         backlogBytes = backlog;
@@ -450,7 +461,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
             } else if (watches < (scarce ? PATIENCE_WATCHES_WHEN_SCARCE : PATIENCE_WATCHES)) {
                 checkLater(progressBefore, watches + 1);
             } else {
-                channel().close();
+                drop();
             }
         });
     }

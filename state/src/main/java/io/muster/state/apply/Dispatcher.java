@@ -18,6 +18,7 @@ import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.WillCalls;
 import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.core.Replies;
@@ -154,6 +155,11 @@ public final class Dispatcher {
             host.account.limitByQuota(space.quotaStep);
             if (LeaseCalls.isOnLease(call) && host.rules().hasLeases()) {
                 applyOnLease(space, call, key, method, found, replies);
+                return true;
+            }
+            if (found == null && method.version() > 0 && method.name().equals(WillCalls.FORFEIT)) {
+                host.account.admit(Purpose.FREEING); // A death must not bring a deleted object back.
+                host.complete(CommonResults.NULL);
                 return true;
             }
             host.account.admit(purposeOf(call, method, found));

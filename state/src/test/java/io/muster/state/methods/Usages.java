@@ -12,6 +12,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.tasks.Haste;
 import io.muster.objects.tasks.Setback;
 import io.muster.protocol.ByteWriter;
+
+import io.muster.protocol.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -177,6 +179,10 @@ final class Usages {
                 NONE,
                 s -> after(s.prepare("put-all", fiftyItems()), s.leaseKey(), 50));
         add("receive-many try-receive-many", "of nothing", NONE, s -> List.of(s.leaseKey(), 50));
+        add("forfeit", "", VALUES, s -> {
+            s.prepare("put", s.payload());
+            return after(s.prepare("receive", s.leaseKey()), new ByteReader(s.leaseKey()).i64());
+        });
         add("size peek", "", VALUES, s -> after(s.prepare("put", s.payload())));
         add("receive try-receive", "of an item", VALUES, s -> after(s.prepare("put", s.payload()), s.leaseKey()));
         add("receive try-receive", "of nothing", NONE, s -> List.of(s.leaseKey()));

@@ -29,6 +29,11 @@ public interface Environment {
         return true;
     }
 
+    /** Whether the client is to keep one more connection while it has leases, by whose end a node notices its death. */
+    default boolean leavesWills() {
+        return false;
+    }
+
     /** Runs {@code tick} once the clock has reached {@code nanos}. An earlier request may be dropped, or kept. */
     void wakeAt(long nanos, Runnable tick);
 

@@ -1,5 +1,6 @@
 package io.muster.client.engine.leases;
 
+import io.muster.protocol.ByteReader;
 import java.util.function.LongConsumer;
 
 /** A lease that this client has asked for. It covers the wait as well as the grant. */
@@ -35,6 +36,10 @@ public final class OwnLease {
     /** A renewal that began then has succeeded. */
     void renewedAt(ClockReading began) {
         sure = began.nanos() >= sure.nanos() ? began : sure;
+    }
+
+    LeaseHolder holder() {
+        return new LeaseHolder(type, object, new ByteReader(key).i64());
     }
 
     LeaseName name() {

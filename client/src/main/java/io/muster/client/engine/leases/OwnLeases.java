@@ -29,6 +29,7 @@ public final class OwnLeases {
     private final OwedCalls owed;
     private final Environment environment;
     private final BiConsumer<CallBody, Duration> spareConnection;
+    private final LeaseHolder.Register wills;
 
     /** In the order of their next renewals. */
     private final Set<OwnLease> renewed = new LinkedHashSet<>(0);
@@ -39,8 +40,18 @@ public final class OwnLeases {
 
     private int longTermsAtLastSweep;
 
+    /** What keys begin with, and when the last was drawn. */
+    private long holder;
+
+    private @Nullable ClockReading lastBegun;
+
     public OwnLeases(
-            Calls calls, OwedCalls owed, Environment environment, BiConsumer<CallBody, Duration> spareConnection) {
+            Calls calls,
+            OwedCalls owed,
+            Environment environment,
+            BiConsumer<CallBody, Duration> spareConnection,
+            LeaseHolder.Register wills) {
+        this.wills = wills;
         this.owed = owed;
         this.spareConnection = spareConnection;
         this.calls = calls;
@@ -53,13 +64,35 @@ public final class OwnLeases {
 
     /** For a request that is about to be sent. */
     OwnLease begin(String type, String object, long now) {
-        ByteWriter key = new ByteWriter(LeaseCalls.KEY_BYTES);
-        while (key.size() < LeaseCalls.KEY_BYTES) {
-            key.i32(environment.nonce());
+        ClockReading begun = readClocks(now);
+        // After a pause this may be one of a snapshot's clones, whose death must not end the others' leases.
+        if (lastBegun == null || lastBegun.millisUntil(begun) > LeaseCalls.RENEW_EVERY_MILLIS) {
+            holder = draw();
         }
-        OwnLease lease = new OwnLease(type, object, key.toArray(), readClocks(now));
+        lastBegun = begun;
+        byte[] key =
+                new ByteWriter(LeaseCalls.KEY_BYTES).i64(holder).i64(draw()).toArray();
+        OwnLease lease = new OwnLease(type, object, key, begun);
         renewLater(lease, now);
+        if (hasWill(lease)) {
+            wills.add(lease.holder());
+        }
         return lease;
+    }
+
+    private long draw() {
+        return (long) environment.nonce() << Integer.SIZE | Integer.toUnsignedLong(environment.nonce());
+    }
+
+    /** A permit guards what its holder may still be using, so it is never taken away early. */
+    private static boolean hasWill(OwnLease lease) {
+        return !lease.type.equals(LeaseCalls.SEMAPHORE);
+    }
+
+    private void endRenewals(@Nullable OwnLease lease) {
+        if (lease != null && renewed.remove(lease) && hasWill(lease)) {
+            wills.remove(lease.holder());
+        }
     }
 
     void granted(OwnLease lease, long number) {
@@ -68,14 +101,14 @@ public final class OwnLeases {
     }
 
     public void stopRenewing(OwnLease lease) {
-        renewed.remove(lease);
+        endRenewals(lease);
         granted.remove(lease.name());
     }
 
     /** Does nothing if the lease is not this client's. */
     void forget(LeaseName name) {
         longTerms.remove(name);
-        renewed.remove(granted.remove(name));
+        endRenewals(granted.remove(name));
     }
 
     boolean isRenewing(LeaseName name) {

@@ -112,6 +112,9 @@ public final class Channel implements Link.Listener {
     /** Set by the welcome. A node of release 0.6.0 knows none of the calls that guard others. */
     boolean takesGuards;
 
+    /** For how long its socket stays open after it has been closed. */
+    long lingerNanos;
+
     int nodesListed;
     long welcomedAt;
     long sentBytes;
@@ -223,7 +226,11 @@ public final class Channel implements Link.Listener {
     void close() {
         open = false;
         unfinished = null;
-        link.close();
+        if (lingerNanos > 0 && id != null) {
+            environment.runAfter(lingerNanos, link::close);
+        } else {
+            link.close();
+        }
     }
 
     @Override

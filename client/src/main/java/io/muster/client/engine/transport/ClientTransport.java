@@ -46,6 +46,7 @@ public final class ClientTransport implements Channel.Owner {
 
     // Most clients never need these.
     private @Nullable Shortcuts shortcuts;
+    private long lingerNanos;
     private @Nullable Receipts receipts;
 
     /** Set while every other call waits for it. */
@@ -134,9 +135,15 @@ public final class ClientTransport implements Channel.Owner {
         }
     }
 
+    /** Has each connection that it leaves stay open for so long. */
+    public void linger(long nanos) {
+        lingerNanos = nanos;
+    }
+
     @Override
     public Channel open(String address, Channel.Keeper keeper, long now) {
         Channel channel = new Channel(address, suspects.of(address), this, client, keeper, environment, now);
+        channel.lingerNanos = lingerNanos;
         channel.hello(settings.authToken().get());
         return channel;
     }

@@ -45,6 +45,11 @@ public record Settings(
         }
     }
 
+    public Settings withoutName() {
+        return new Settings(
+                addresses, clusterId, homes, authToken, null, namespaceName, namespace, deadline, maxQueuedBytes);
+    }
+
     /** Leaves the token out. */
     @Override
     public String toString() {

@@ -107,10 +107,11 @@ public final class ClientSocket implements Link {
     /** Resets the connection. What was on its way is lost. */
     public void sever() {
         cluster.disturbances().reach(client, 0);
+        cluster.disturbances().noteReset(client);
         toNode.inFlight.clear();
         toClient.inFlight.clear();
         if (nodeEnd != null) {
-            toNode.send(nodeEnd::closed);
+            toNode.send(nodeEnd::closedByClient);
         }
         closeFromNode();
     }
@@ -171,7 +172,7 @@ public final class ClientSocket implements Link {
 
     private void closeAtNode() {
         if (nodeEnd != null) {
-            nodeEnd.closed();
+            nodeEnd.closedByClient();
         }
     }
 
@@ -261,12 +262,16 @@ public final class ClientSocket implements Link {
             }
         }
 
-        void closed() {
+        void closedByClient() {
+            end(Session::closedByClient);
+        }
+
+        private void end(Consumer<Session> notice) {
             nodeEnd = null;
             node.forget(ClientSocket.this);
             relay.execute(() -> {
                 if (session != null) {
-                    session.closed();
+                    notice.accept(session);
                     session = null;
                 }
             });
@@ -293,7 +298,7 @@ public final class ClientSocket implements Link {
 
         @Override
         public void close() {
-            closed();
+            end(Session::closed);
             closeFromNode();
         }
     }

@@ -3,12 +3,15 @@ package io.muster.simulation.cluster;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Knows when a fault last could have reached a client. One that strikes a node or the nodes' network may reach them all. */
 public final class Disturbances {
     private final World world;
     private final Map<SimulatedProcess, Long> endByClient = new HashMap<>();
+    private final Set<SimulatedProcess> reset = new HashSet<>();
     private long endForAll = Long.MIN_VALUE;
     private int inForce;
 
@@ -32,6 +35,15 @@ public final class Disturbances {
 
     void reach(SimulatedProcess client, long duration) {
         endByClient.merge(client, world.now() + duration, Math::max);
+    }
+
+    void noteReset(SimulatedProcess client) {
+        reset.add(client);
+    }
+
+    /** Only then can a node have taken the client for dead while it lived. */
+    public boolean haveReset(SimulatedProcess client) {
+        return reset.contains(client);
     }
 
     public boolean haveSparedNodesSince(long time) {

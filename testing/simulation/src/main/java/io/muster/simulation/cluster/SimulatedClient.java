@@ -46,6 +46,7 @@ public final class SimulatedClient {
     private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
     private int unanswered;
+    private boolean leavesWills;
     private long wakesAt = Long.MIN_VALUE;
     private final Map<String, BarrierDoubts> barriers = new HashMap<>();
     private final List<MusterException> reported = new ArrayList<>();
@@ -66,6 +67,12 @@ public final class SimulatedClient {
 
     public Muster muster() {
         return muster;
+    }
+
+    /** Without this, it is like a client of release 0.6.0, or one that is short of sockets. */
+    public SimulatedClient leavingWills() {
+        leavesWills = true;
+        return this;
     }
 
     /** The connection that the library opened last. */
@@ -300,6 +307,11 @@ public final class SimulatedClient {
         @Override
         public Environment another() {
             return new Surroundings(firstAddresses, known, true);
+        }
+
+        @Override
+        public boolean leavesWills() {
+            return leavesWills;
         }
 
         @Override

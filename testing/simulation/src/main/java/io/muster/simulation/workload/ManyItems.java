@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
+import io.muster.simulation.check.LeaseLedger;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
@@ -16,12 +17,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
  * One producer puts rising numbers into a queue, several at a time, and consumers get them several at a time. Each number
- * must leave the queue once, in order within its batch. The producer also raises two keys together, which consumers read together.
+ * must leave the queue once, in order within its batch. Consumers die with their leases, and a live one must not be taken for dead.
+ * The producer also raises two keys together, which consumers read together.
  */
 public final class ManyItems implements Workload {
     private static final String QUEUE = "many-items";
@@ -66,7 +69,8 @@ public final class ManyItems implements Workload {
     }
 
     private SimulatedClient connect(String label) {
-        return cluster.connect(label, cluster.builder().deadline(SimulatedClient.PATIENT), null);
+        return cluster.connect(label, cluster.builder().deadline(SimulatedClient.PATIENT), null)
+                .leavingWills();
     }
 
     private void produce() {
@@ -140,19 +144,35 @@ public final class ManyItems implements Workload {
 
     private void receive(SimulatedClient client, Runnable next) {
         int most = dice.between(1, 9);
+        long askedAtMillis = cluster.time().millis();
+        BooleanSupplier mayLoseLease = () -> cluster.time().millis() - askedAtMillis >= LeaseLedger.TERM_MILLIS - 10
+                || cluster.disturbances().haveReset(client.process());
         follow(client, "receive-many", limited(client).awaitAsync("queue", QUEUE, "receive-many", most), result -> {
             if (result.value() instanceof List<?> grant) {
                 List<Long> items = itemsIn(grant.get(1), most);
-                later(() -> end(client, (Long) grant.getFirst(), items, next));
+                long heldMillis = dice.spread(1, 3000);
+                cluster.world().after(heldMillis * MILLISECOND, () -> {
+                    if (dice.chance(0.15)) {
+                        cluster.world().count(client, "holder of items killed");
+                        client.kill();
+                        consume(connect("consumer"));
+                    } else {
+                        end(client, (Long) grant.getFirst(), items, mayLoseLease, next);
+                    }
+                });
             } else {
                 next.run();
             }
         });
     }
 
-    private void end(SimulatedClient client, long lease, List<Long> items, Runnable next) {
+    private void end(
+            SimulatedClient client, long lease, List<Long> items, BooleanSupplier mayLoseLease, Runnable next) {
         String method = dice.chance(0.7) ? "confirm" : "release";
         follow(client, method, client.muster().callAsync("queue", QUEUE, method, lease), result -> {
+            require(
+                    result.status() != Status.LEASE_LOST || mayLoseLease.getAsBoolean(),
+                    client + " was taken for dead");
             if (method.equals("confirm") && result.isOk()) {
                 remove(items);
             } else if (method.equals("confirm") && isInDoubt(result)) {

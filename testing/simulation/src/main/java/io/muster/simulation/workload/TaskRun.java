@@ -124,7 +124,7 @@ public final class TaskRun implements Workload {
         SimulatedClient worker = dice.chance(0.3)
                 ? cluster.connectAs("task-worker-" + workers.size(), namespace)
                 : cluster.connect("task-worker", namespace);
-        workers.add(worker);
+        workers.add(worker.leavingWills());
         return worker;
     }
 
