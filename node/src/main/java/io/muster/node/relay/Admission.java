@@ -124,7 +124,9 @@ final class Admission {
         if (!home.isServing() && !EraTable.isAskedFor(call)) { // A stopping node's last results may wait for that.
             return NOT_SERVING;
         }
-        if (home.needsRaise(call)) { // A group would have to refuse it in the previous release's words.
+        // A group must refuse it in the previous release's words, but only its record binds other copies and reruns.
+        boolean isOnlyCopy = call.isRead() || (call.kind() == CallHeader.GENERATED && !call.isRetry());
+        if (isOnlyCopy && home.needsRaise(call)) {
             return Status.NO_SUCH_METHOD.result(
                     Versions.needsRaise("the method '" + call.method() + "' of type '" + call.type() + "'"));
         }

@@ -5,6 +5,8 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.DidNotHappenException;
+import io.muster.client.SharedQueue;
 import io.muster.node.Node;
 import io.muster.node.status.VersionStatus;
 import io.muster.objects.core.DeclaredType;
@@ -84,6 +86,21 @@ class RollingUpgradeStoriesTest extends TrialStory {
         assertThat(world.runUntil(() -> b.running().node().version().isRaised(), MINUTE))
                 .isTrue();
         assertThat(valueOf(callDial(client, method))).isEqualTo(7L);
+    }
+
+    @Test
+    void aNewMethodThatWasRefusedDoesNotRunWhenAnEarlierCopyArrivesAfterTheRaise() {
+        SimulatedClient client = clientOf(b);
+        resultOf(client.call(GET));
+        client.socket().stallCalls(3 * SECOND);
+        SharedQueue jobs = client.muster().queue("jobs");
+        CompletableFuture<Long> put = jobs.putAllAsync(List.of(1, 2));
+        world.runUntil(put::isDone, MINUTE);
+        assertThat(put.exceptionNow()).isInstanceOf(DidNotHappenException.class).hasMessageContaining("upgrade finish");
+
+        finish();
+        world.runFor(3 * SECOND);
+        assertThat(valueOf(jobs.sizeAsync())).isZero();
     }
 
     @Test
