@@ -142,6 +142,7 @@ class RandomCallsTest {
             case "allreduce allgather" -> new Object[] {3, small, 8 + lease, VALUES.get(random.nextInt(16))};
             case "allreduce broadcast" -> new Object[] {3, small, 15 + lease, 1, small == 1 ? "a" : null};
             case "queue receive", "queue try-receive" -> new Object[] {key(lease)};
+            case "queue receive-many", "queue try-receive-many" -> new Object[] {key(lease), 1 + small};
             case "semaphore acquire" -> new Object[] {key(lease), small};
             case "queue confirm", "queue release", "semaphore release" -> new Object[] {small < 2 ? lease : key(lease)};
             case "queue renew", "semaphore renew" -> new Object[] {key(lease), small == 0 ? null : small};

@@ -41,7 +41,7 @@ public final class Relay {
     final RelayCombiner combiner;
     final TaskPort tasks;
     final TurnDesk turns;
-    final Wills wills;
+    final WillDesk wills;
     final Admission admission;
     final CallRunner runner;
     final RelayEras eras;
@@ -84,7 +84,7 @@ public final class Relay {
 
         combiner = new RelayCombiner(this, piles);
         tasks = new TaskPort(this, batchers, thread);
-        wills = new Wills(home, tasks, budget);
+        wills = new WillDesk(home, tasks, budget);
         admission = new Admission(home, tasks, staleStampMillis);
 
         eras = new RelayEras(batchers.sources);

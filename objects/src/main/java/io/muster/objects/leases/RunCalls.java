@@ -19,6 +19,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.WillCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ public final class RunCalls extends Lessor {
                             Map.entry("renew", SHRINKS),
                             Map.entry("release", SHRINKS),
                             Map.entry(LeaseCalls.LET_GO, SHRINKS),
+                            Map.entry(WillCalls.FORFEIT, SHRINKS),
                             Map.entry("next", SHRINKS),
                             Map.entry("finish", GROWS),
                             Map.entry("finish-next", GROWS),
@@ -146,6 +148,7 @@ public final class RunCalls extends Lessor {
             case "acquire" -> acquire(arguments, call);
             case "renew" -> renew(arguments, call);
             case "release" -> release(arguments, call);
+            case WillCalls.FORFEIT -> forfeit(arguments, call);
             case LeaseCalls.LET_GO -> letGo(arguments, call);
             case "next" -> next(ofLatestDriver(arguments), call);
             case "finish" -> {

@@ -11,9 +11,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.tasks.Haste;
 import io.muster.objects.tasks.Setback;
-import io.muster.protocol.ByteWriter;
-
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -218,6 +217,7 @@ final class Usages {
         add("status", "", NONE, s -> after(taken(s)));
         add("acquire", "", NONE, s -> List.of(s.leaseKey(), 1));
         add("renew release let-go", "", NONE, s -> after(taken(s), s.leaseKey()));
+        add("forfeit", "", NONE, s -> after(taken(s), new ByteReader(s.leaseKey()).i64()));
         add("next", "that waits", NAMES, s -> List.of(0, seated(s), s.payload(), -1, true, 0));
         add("next", "of a call", BYTES, s -> after(submitted(s), 0, seated(s), "ada", -1, true, 0));
         add("finish", "", BYTES, s -> List.of(0, taken(s), 0, 1, 1, s.id(), s.payload()));

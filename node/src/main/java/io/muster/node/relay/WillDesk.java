@@ -25,7 +25,7 @@ import java.util.Set;
  * <p>A client that lives sends its unanswered will again, to whichever node it reaches. That node makes an empty call under the
  * will's identity. A group runs only one call for each identity, so it is the group that decides whether the client came back in time.
  */
-final class Wills {
+final class WillDesk {
     private static final int MOST_FOR_A_SESSION = 256;
     private static final int LONGEST_HOLDER_BYTES = 11;
     private static final int BYTES_BESIDE_CALL = 256;
@@ -55,7 +55,7 @@ final class Wills {
 
     private record Due(Will will, long at) {}
 
-    Wills(RelayNode home, BatcherPort port, RelayBudget budget) {
+    WillDesk(RelayNode home, BatcherPort port, RelayBudget budget) {
         this.home = home;
         this.port = port;
         this.budget = budget;
