@@ -32,4 +32,20 @@ So semaphores have no `forfeit`. Their waiters could be ended safely, but a live
 One more connection for each client that holds a lease for over 0.1 s, and one call to its node every 3 s for each object. A death costs one read and one logged call for each object, which relays batch as they do any calls.
 Nodes write no line about it. A counter of deaths was built and taken out again: such counters are an enum in a node's status, which the `muster status` of 0.6.0 must still read.
 
-FIGURES
+## Figures
+
+From `python/bench/deaths.py`, with three nodes and all the clients on four cores of a busy machine (a load of 67 on 32 cores). Each is the time from SIGKILL until another client has taken the items.
+Before, that was what was left of the lease, which is 7 to 10 s.
+
+| Killed | Runs | Least | Median | Most |
+|---|---|---|---|---|
+| One holder, 0.5 s after its grant | 8 | 0.225 s | 0.254 s | 0.332 s |
+| One holder, at once, while its standby is still starting | 8 | 0.414 s | 0.469 s | 0.514 s |
+| 40 holders together | 2 | 0.356 s | | 0.471 s |
+
+A call of a `Run` whose worker killed itself began again after 0.221 to 0.237 s, in six tries. Thousands of real deaths at once were not tried. The simulator's story has 300.
+
+## What the simulator draws
+
+Consumers of many items and the workers of tasks leave wills, and are killed while they hold leases. A consumer that loses a lease early is a violation unless one of its connections was reset.
+The other workloads' clients leave none, since their checks hold every lease to its full ten seconds even after a reset.
