@@ -49,3 +49,10 @@ A call of a `Run` whose worker killed itself began again after 0.221 to 0.237 s,
 
 Consumers of many items and the workers of tasks leave wills, and are killed while they hold leases. A consumer that loses a lease early is a violation unless one of its connections was reset.
 The other workloads' clients leave none, since their checks hold every lease to its full ten seconds even after a reset.
+
+| Planted fault | Caught by `WillStoriesTest` |
+|---|---|
+| A node answers a resent will without revoking it | The two stories of a client that comes back |
+| A client closes the connection that it leaves | The story of a move |
+| The 200 ms begin at the close | The story of a group with no primary |
+| `forfeit` makes its object | The story of a deleted queue |
