@@ -177,6 +177,14 @@ def test_launches_that_are_all_late_do_not_fail_a_run(monkeypatch):
     platform.fleet._places.available = lambda: 1
     platform.run(HOUR, step=0.5)
     assert 100 < platform.arrivals <= platform.accepted < 130
+    platform.run(24 * HOUR, step=10)
+
+
+def test_nor_does_a_day_in_which_only_launches_that_were_given_up_bring_workers(monkeypatch):
+    platform = Platform(monkeypatch, 1, wait=20 * HOUR, life=0.1).open()
+    platform.fleet._places.available = lambda: 1
+    platform.run(25 * HOUR, step=10)
+    assert platform.arrivals
 
 
 def test_launches_that_never_bring_a_worker_fail_the_run_after_a_day(monkeypatch):
