@@ -43,6 +43,27 @@ with muster.Run(uuid.uuid4().hex, workers=1) as run:
 print(fits)
 """
 
+#: A run needs version 7, so in a mixed cluster this release has only its tasks, leases and checkpoints.
+WORKING = """
+import select, sys, muster
+
+with muster.Client() as client, muster.Client(name="ada") as named:
+    rounds, is_last, jobs = 0, False, client.queue("jobs-of-this-release")
+    while not is_last:
+        is_last = bool(select.select([sys.stdin], [], [], 0.2)[0])
+        rounds += 1
+        tasks = client.tasks(f"round-{rounds}", 20, batch=8, overlap=True)
+        total = tasks.run(lambda task: task.map("sums").merge("all", task.index), then_get=("sums", "all"))
+        assert total == 190 * rounds
+        jobs.put(rounds)
+        with jobs.receive() as item:
+            assert item == named.counter("rounds").add() == rounds
+        named.checkpoint(b"%d" % rounds)
+        if rounds == 1:
+            print("working", flush=True)
+print(rounds)
+"""
+
 DRIVER = """
 import json, os, subprocess, sys, uuid, muster, muster.worker
 
@@ -100,9 +121,9 @@ def assert_that_version_7_is_refused_at(node):
 
 @pytest.mark.slow
 def test_the_previous_release_trains_exact_forests_through_a_whole_upgrade_and_this_one_after_it(old_cluster):
-    with start_python("previous", TRAINING) as previous:
+    with start_python("previous", TRAINING) as previous, start_python("current", WORKING) as working:
         try:
-            assert previous.stdout.readline() == "training\n"
+            assert (previous.stdout.readline(), working.stdout.readline()) == ("training\n", "working\n")
             for index, release in (0, "current"), (0, "previous"), (0, "current"), (1, "current"), (2, "current"):
                 with pytest.raises(muster.DidNotHappenError, match="upgrade finish"):
                     muster.Run("night", workers=1)
@@ -117,8 +138,8 @@ def test_the_previous_release_trains_exact_forests_through_a_whole_upgrade_and_t
             with start_python("current", TRAINING) as current:
                 assert output_of(current).startswith("training\n")
         finally:
-            fits = int(output_of(previous))
-    assert fits > 1
+            rounds = [int(output_of(program)) for program in (previous, working)]
+    assert min(rounds) > 1
 
 
 @pytest.mark.parametrize(("driver", "worker"), [("current", "previous"), ("previous", "current")])

@@ -366,6 +366,23 @@ def test_a_call_that_outlasts_its_platforms_limit_fails_sooner_than_one_that_kil
         assert night.client.counter("tries").get() == tries
 
 
+def test_a_call_for_which_no_worker_has_time_is_still_tried_and_fails(name):
+    def outlast_the_worker():
+        if count("slow") > 1:
+            raise KeyboardInterrupt
+
+    def work():
+        with contextlib.suppress(KeyboardInterrupt):
+            in_thread({**night.event, "seconds": 100})
+
+    with muster.Run(name, workers=0) as night:
+        as_if_it_took(500, night, outlast_the_worker)
+        future = night.executor.submit(outlast_the_worker)
+        eventually(lambda: work() or future.done())
+        assert "10 workers died" in str(future.exception())
+        assert night.client.counter("slow").get() == 1 + 10
+
+
 def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):
     monkeypatch.setattr("muster._fleet.pace._FIRST_PAUSE_SECONDS", 0.001)
     outcomes = iter([False, False, True])
