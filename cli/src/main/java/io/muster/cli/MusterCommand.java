@@ -4,6 +4,7 @@ import io.muster.cli.admin.CordonCommand;
 import io.muster.cli.admin.DrainCommand;
 import io.muster.cli.admin.InitCommand;
 import io.muster.cli.admin.NodeCommand;
+import io.muster.cli.admin.ReplicasCommand;
 import io.muster.cli.admin.SafeToStopCommand;
 import io.muster.cli.admin.SecureCommand;
 import io.muster.cli.admin.StatusCommand;
@@ -91,6 +92,7 @@ public final class MusterCommand {
             SafeToStopCommand.class,
             CordonCommand.class,
             DrainCommand.class,
+            ReplicasCommand.class,
             TrustDiskCommand.class,
             UpgradeCommand.class,
             BackupCommand.class,

@@ -5,6 +5,7 @@ import io.muster.node.replica.Exports;
 import io.muster.node.replica.Replicas;
 import io.muster.node.status.Pressure;
 import io.muster.node.status.UpgradeStep;
+import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
@@ -20,7 +21,6 @@ import org.slf4j.LoggerFactory;
 /** The methods of the type that a node answers by itself, even while no group can serve. */
 record NodeMethods(Node node, Replicas groups) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMethods.class);
-    private static final int FEWEST_REPLICAS = 3;
 
     private static final Map<String, String> ONLY_FOR_OPERATORS = Map.of(
             "activity",
@@ -80,11 +80,12 @@ record NodeMethods(Node node, Replicas groups) {
         };
     }
 
-    /** How many bytes, or how many more, the cluster would hold with the fewest replicas, if all its nodes were like this one. */
+    /** How many bytes, or how many more, the cluster would hold, if all its nodes were like this one. */
     private long room(boolean besideItsData) {
         Pressure pressure = node.status().pressure();
         long free = Math.max(0, pressure.stateLimitBytes() - (besideItsData ? pressure.stateBytes() : 0));
-        return free * Math.max(FEWEST_REPLICAS, node.mapAsFound().members().size()) / FEWEST_REPLICAS;
+        ClusterMap map = node.mapAsFound();
+        return free * Math.max(map.replicas(), map.members().size()) / map.replicas();
     }
 
     /** A node gives its highest version, unless it is of the previous release. */

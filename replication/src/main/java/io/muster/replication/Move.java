@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Chooses a leader's next step towards a target set of voters. It adds before it removes, so no step lowers safety. A
@@ -28,17 +29,49 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
         if (now.voters().size() > target.size() && drop(now, bestToLeave(now.voters()))) {
             return;
         }
-        for (int learner : now.learners()) {
-            Progress progress = Objects.requireNonNull(leader.progressOf(learner));
-            if (leader.keepsUp(progress) && progress.admittedLife == progress.life) {
-                promote(now, learner, progress.life);
-                return;
-            }
+        List<Integer> ready = now.learners().stream().filter(this::isReady).toList();
+        List<Integer> due = growsPastThree(now) ? nextToAdd(now, ready) : ready;
+        if (!due.isEmpty()) {
+            promote(now, due.getFirst(), progressOf(due.getFirst()).life);
+            return;
         }
         target.stream()
                 .filter(node -> !now.has(node))
                 .findFirst()
                 .ifPresent(node -> leader.changeMembership(now.withLearner(node, planVersion)));
+    }
+
+    private boolean isReady(int learner) {
+        Progress progress = progressOf(learner);
+        return leader.keepsUp(progress) && progress.admittedLife == progress.life;
+    }
+
+    private Progress progressOf(int learner) {
+        return Objects.requireNonNull(leader.progressOf(learner));
+    }
+
+    private boolean growsPastThree(Membership now) {
+        return now.voters().size() >= 3 && now.voters().size() < target.size();
+    }
+
+    /**
+     * Ready learners that spread the voters as well as any could, or none. Four voters cannot do without a zone that has two
+     * of them, so the fourth waits until the fifth is ready to follow.
+     */
+    private List<Integer> nextToAdd(Membership now, List<Integer> ready) {
+        List<Integer> missing =
+                target.stream().filter(node -> !now.isVoter(node)).toList();
+        boolean inPairs = now.voters().size() % 2 == 1 && now.voters().size() + 2 <= target.size();
+        Stream<List<Integer>> choices = inPairs
+                ? missing.stream()
+                        .flatMap(one ->
+                                missing.stream().filter(other -> other > one).map(other -> List.of(one, other)))
+                : missing.stream().map(List::of);
+        Comparator<List<Integer>> byCrowding = Comparator.comparingInt(added -> state.host.crowdingOf(
+                Stream.concat(now.voters().stream(), added.stream()).toList()));
+        return choices.min(byCrowding.thenComparing(added -> !ready.containsAll(added)))
+                .filter(ready::containsAll)
+                .orElse(List.of());
     }
 
     /** One more voter raises the majority only if their number was odd. */

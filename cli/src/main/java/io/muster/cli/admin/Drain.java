@@ -65,7 +65,7 @@ final class Drain {
         long others = first.map().activeMembers().stream()
                 .filter(other -> other.id() != member.id())
                 .count();
-        if (others < ClusterMap.REPLICAS || isSteady(first)) {
+        if (others < first.map().replicas() || isSteady(first)) {
             return first;
         }
         return Polling.find(
@@ -81,7 +81,11 @@ final class Drain {
 
     /** Returns a map that is no older than the change. */
     private ClusterMap tellDirectory(String method, Object... arguments) {
-        try (Muster muster = clients.get().build()) {
+        return tellDirectory(clients.get(), method, arguments);
+    }
+
+    static ClusterMap tellDirectory(Muster.Builder client, String method, Object... arguments) {
+        try (Muster muster = client.build()) {
             muster.call(SystemTypes.CLUSTER, Joining.NAME, method, arguments);
             return ClusterMap.decode(
                     (byte[]) Objects.requireNonNull(muster.read(SystemTypes.CLUSTER, Joining.NAME, "map")));

@@ -6,7 +6,6 @@ import io.muster.cli.common.Polling;
 import io.muster.cli.common.Survey;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
-import io.muster.placement.map.ClusterMap;
 import io.muster.server.security.CredentialsFolder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,7 +55,7 @@ final class DrainOnStop {
     }
 
     private boolean tryBegin(ClusterView view) {
-        if (view.map().members().size() <= ClusterMap.REPLICAS) {
+        if (view.map().members().size() <= view.map().replicas()) {
             obstacle = "the cluster has no node to spare";
             return false;
         }

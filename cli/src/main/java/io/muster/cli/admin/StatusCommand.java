@@ -11,6 +11,7 @@ import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.Zones;
 import io.muster.protocol.Versions;
@@ -59,6 +60,7 @@ public final class StatusCommand implements Callable<Integer> {
             boolean healthy,
             String clusterId,
             int groups,
+            int replicas,
             int version,
             int oldReplicas,
             List<NodeRow> nodes,
@@ -139,6 +141,7 @@ public final class StatusCommand implements Callable<Integer> {
                 problems.isEmpty(),
                 view.map().clusterId(),
                 view.map().groups().size() - 1,
+                view.map().replicas(),
                 view.map().clusterVersion(),
                 view.statuses().values().stream()
                         .mapToInt(status -> status.versions().oldReplicas())
@@ -194,8 +197,10 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static String text(Report report) {
         List<String> lines = new ArrayList<>();
-        lines.add("Cluster %s, with %d groups and a directory, is %s."
-                .formatted(report.clusterId(), report.groups(), verdict(report)));
+        String replicas =
+                report.replicas() == ClusterMap.FEWEST_REPLICAS ? "" : " of " + report.replicas() + " replicas each";
+        lines.add("Cluster %s, with %d groups and a directory%s, is %s."
+                .formatted(report.clusterId(), report.groups(), replicas, verdict(report)));
         report.problems().forEach(problem -> lines.add("  " + problem));
         report.warnings().stream().limit(WARNINGS_SHOWN).forEach(warning -> lines.add("  " + warning));
         if (report.warnings().size() > WARNINGS_SHOWN) {

@@ -2,18 +2,20 @@ package io.muster.cli.common;
 
 import io.muster.node.status.Absence;
 import io.muster.node.status.NodeStatus;
+import io.muster.node.status.Pressure;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
-import io.muster.placement.plan.DrainForecast;
+import io.muster.placement.plan.PlanForecast;
 import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +73,37 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
                     + ", which may hold confirmed calls that the cluster lacks; see `muster status`";
         }
         ClusterHealth health = health();
-        Map<Integer, Long> limits = new TreeMap<>();
-        statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));
-        Map<Integer, Long> diskRoom = new TreeMap<>();
-        statuses.forEach((id, status) -> diskRoom.put(id, status.pressure().diskRoomBytes()));
         String danger = health.whyUnsafeToDrain(member.id());
-        return danger != null ? danger : DrainForecast.whyNoRoom(map, member, health::bytesOf, limits, diskRoom, blank);
+        return danger != null
+                ? danger
+                : PlanForecast.whyNoRoom(
+                        map,
+                        member,
+                        health::bytesOf,
+                        byNode(Pressure::stateLimitBytes),
+                        byNode(Pressure::diskRoomBytes),
+                        blank);
+    }
+
+    /** Why groups cannot be given so many replicas now, or null if they can. Fewer need no room. */
+    public @Nullable String whyUnsafeToHave(int replicas) {
+        ClusterHealth health = health();
+        String danger = health.whyUnsafeToHave(replicas);
+        return danger != null || replicas < map.replicas()
+                ? danger
+                : PlanForecast.whyNoRoomFor(
+                        map,
+                        replicas,
+                        health::bytesOf,
+                        byNode(Pressure::stateLimitBytes),
+                        byNode(Pressure::diskRoomBytes),
+                        blank);
+    }
+
+    private Map<Integer, Long> byNode(ToLongFunction<Pressure> measure) {
+        Map<Integer, Long> measures = new TreeMap<>();
+        statuses.forEach((id, status) -> measures.put(id, measure.applyAsLong(status.pressure())));
+        return measures;
     }
 
     /** Why none of a draining node's remaining replicas can move, or null if some can. */

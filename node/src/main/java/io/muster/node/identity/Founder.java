@@ -102,7 +102,7 @@ public final class Founder {
         GroupPlacement directory = map.group(Slots.DIRECTORY);
         return directory != null
                 && directory.target().contains(node)
-                && (directory.target().size() < ClusterMap.REPLICAS
+                && (directory.target().size() < ClusterMap.FEWEST_REPLICAS
                         || (directory.moving() && directory.leaving().isEmpty())
                         || 2 * directory.target().stream().filter(isRunning).count()
                                 > directory.target().size());

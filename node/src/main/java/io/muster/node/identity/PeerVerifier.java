@@ -169,7 +169,7 @@ final class PeerVerifier {
     private boolean hasNothingToServe(KnownPeer peer, Claim claim) {
         List<Integer> directory = map.get().nodesOf(Slots.DIRECTORY);
         return claim.holdsNothing()
-                && (directory.size() >= ClusterMap.REPLICAS || directory.contains(self))
+                && (directory.size() >= ClusterMap.FEWEST_REPLICAS || directory.contains(self))
                 && map.get().groups().stream().noneMatch(group -> group.nodes().contains(peer.id));
     }
 

@@ -12,6 +12,7 @@ import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.replication.ReplicaHost;
 import io.muster.storage.Store;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -219,11 +220,16 @@ final class GroupHost implements ReplicaHost {
                 .map(view.map().get()::member)
                 .filter(Objects::nonNull)
                 .toList();
-        return nodes.size() * repeatsAmong(members, Member::zone) + repeatsAmong(members, Member::machine);
+        return nodes.size() * nodes.size() * pairsAmong(members, Member::zone) + pairsAmong(members, Member::machine);
     }
 
-    private static int repeatsAmong(List<Member> members, Function<Member, String> place) {
-        return members.size() - (int) members.stream().map(place).distinct().count();
+    /** Counting pairs makes three in one place worse than two in each of two. */
+    private static int pairsAmong(List<Member> members, Function<Member, String> place) {
+        List<String> places = members.stream().map(place).toList();
+        return places.stream()
+                        .mapToInt(each -> Collections.frequency(places, each) - 1)
+                        .sum()
+                / 2;
     }
 
     @Override

@@ -40,28 +40,32 @@ public final class Directory implements LiveObject {
     /** {@code VERSION ROSTER}. It is logged under the earlier version, whose release lacks it, so only a pinned node may call it. */
     public static final String RAISE = "$raise";
 
+    /** {@code COUNT [ROSTER]}: how many replicas each group is to have. */
+    public static final String REPLICAS = "replicas";
+
     /** {@code MAP VERSION}: the first call in a directory that version 0.1.0 forced. Only replayed. */
     static final String LEGACY_RENEW = "$renew";
 
     static final DeclaredType TYPE = new DeclaredType(
-            SystemTypes.CLUSTER,
-            Directory::new,
-            Map.ofEntries(
-                    Map.entry("map", READS),
-                    Map.entry("join", UPDATES),
-                    Map.entry("drain", UPDATES),
-                    Map.entry("cancel-drain", UPDATES),
-                    Map.entry("cordon", UPDATES),
-                    Map.entry("cancel-cordon", UPDATES),
-                    Map.entry(SEED, UPDATES),
-                    Map.entry(LEGACY_RENEW, UPDATES),
-                    Map.entry(CHANGES, READS),
-                    Map.entry(ANNOUNCE, UPDATES),
-                    Map.entry(STAND_ASIDE, UPDATES),
-                    Map.entry(NOTE_OUTVOTED, UPDATES),
-                    Map.entry(RAISE, UPDATES),
-                    Map.entry(REPORT, UPDATES),
-                    Map.entry(DECIDE, UPDATES)));
+                    SystemTypes.CLUSTER,
+                    Directory::new,
+                    Map.ofEntries(
+                            Map.entry("map", READS),
+                            Map.entry("join", UPDATES),
+                            Map.entry("drain", UPDATES),
+                            Map.entry("cancel-drain", UPDATES),
+                            Map.entry("cordon", UPDATES),
+                            Map.entry("cancel-cordon", UPDATES),
+                            Map.entry(SEED, UPDATES),
+                            Map.entry(LEGACY_RENEW, UPDATES),
+                            Map.entry(CHANGES, READS),
+                            Map.entry(ANNOUNCE, UPDATES),
+                            Map.entry(STAND_ASIDE, UPDATES),
+                            Map.entry(NOTE_OUTVOTED, UPDATES),
+                            Map.entry(RAISE, UPDATES),
+                            Map.entry(REPORT, UPDATES),
+                            Map.entry(DECIDE, UPDATES)))
+            .withMethodsSince(7, Map.of(REPLICAS, UPDATES));
 
     private static final int BYTES_PER_ENTRY = 250;
 
@@ -89,6 +93,7 @@ public final class Directory implements LiveObject {
                 case "cordon" -> call.complete(Values.result(edit(edit -> edit.cordon(named(in.object("NODE"), in)))));
                 case "cancel-cordon" ->
                     call.complete(Values.result(edit(edit -> edit.cancelCordon(named(in.object("NODE"), in)))));
+                case REPLICAS -> call.complete(Values.result(edit(edit -> edit.setReplicas(countOfReplicas(in)))));
                 case STAND_ASIDE -> editForNode(edit -> standAside(in, edit), call);
                 case ANNOUNCE -> editForNode(edit -> edit.announce(readMember(in)), call);
                 case NOTE_OUTVOTED ->
@@ -199,12 +204,23 @@ public final class Directory implements LiveObject {
     /** {@code NODE [ROSTER]}: the caller has checked the drain against the members of that roster version. */
     private Member toDrain(Arguments in, Invocation call) {
         Object name = in.object("NODE");
-        if (call.rules().checksRosterOfDrains()
-                && in.hasMore()
-                && in.integer("ROSTER") != seeded().header().rosterVersion()) {
-            throw new Refusal(Status.ABORTED, "the cluster's members have changed since the drain was checked");
+        if (call.rules().checksRosterOfDrains()) {
+            requireSameRoster(in, "the drain");
         }
         return named(name, in);
+    }
+
+    private int countOfReplicas(Arguments in) {
+        int count = Math.clamp(in.integer("COUNT"), Integer.MIN_VALUE, Integer.MAX_VALUE);
+        requireSameRoster(in, "the count of replicas");
+        in.end();
+        return count;
+    }
+
+    private void requireSameRoster(Arguments in, String checked) {
+        if (in.hasMore() && in.integer("ROSTER") != seeded().header().rosterVersion()) {
+            throw new Refusal(Status.ABORTED, "the cluster's members have changed since " + checked + " was checked");
+        }
     }
 
     private Member named(@Nullable Object name, Arguments in) {

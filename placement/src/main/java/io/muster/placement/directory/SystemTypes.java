@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  *
  * <p>For operators, {@code $cluster} has {@code map} (the newest {@code ClusterMap}, as bytes; null in the first moments
  * of a cluster), {@code drain}, {@code cordon}, {@code cancel-drain} and {@code cancel-cordon} (given a node's id or address;
- * whether anything changed), and the call of {@link Joining}. Methods that start with {@code $} are for nodes alone.
+ * whether anything changed), {@code replicas} (given 3 or 5; the same), and the call of {@link Joining}. Methods that start with {@code $} are for nodes alone.
  */
 public final class SystemTypes {
     /** Of {@code $namespaces}, given some runs' slowest rounds. */

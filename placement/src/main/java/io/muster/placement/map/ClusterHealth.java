@@ -132,15 +132,16 @@ public final class ClusterHealth {
             if (!voters.contains(node)) {
                 continue;
             }
-            // A restarted replica may need the word of every other voter, so a bare majority is not enough.
             List<Integer> unready = voters.stream()
                     .filter(voter -> voter != node && !isCaughtUp(group, voter))
                     .toList();
-            if (!unready.isEmpty()) {
+            // One that runs is waited for even beside a majority, so that a rolling restart takes one node at a time.
+            boolean leavesMajority = 2 * (voters.size() - 1 - unready.size()) > voters.size();
+            if (!unready.isEmpty() && (!leavesMajority || unready.stream().anyMatch(answers::containsKey))) {
                 return "it shares " + nameOf(group) + " with " + diagnosis.addresses(unready)
                         + ", which is down or catching up";
             }
-            if (voters.size() < ClusterMap.REPLICAS) {
+            if (voters.size() < ClusterMap.FEWEST_REPLICAS) {
                 return nameOf(group) + " has too few replicas to serve without it";
             }
             // Its clients return at the same time. Without them, one node could be left with nearly all.
@@ -148,6 +149,7 @@ public final class ClusterHealth {
             int preferred = planned == null ? node : planned.preferredPrimary();
             if (preferred != node
                     && voters.contains(preferred)
+                    && !unready.contains(preferred)
                     && preferred != primaryOf(group)
                     && !map.isAside(preferred)) {
                 return diagnosis.addresses(List.of(preferred)) + " has not yet taken " + nameOf(group) + " back";
@@ -167,6 +169,7 @@ public final class ClusterHealth {
             for (int voter : voters.contains(node) ? voters : List.<Integer>of()) {
                 List<Integer> cutOff = unreached.getOrDefault(voter, List.of()).stream()
                         .filter(other -> voter != node && other != node && voters.contains(other))
+                        .filter(answers::containsKey)
                         .toList();
                 if (!cutOff.isEmpty()) {
                     return "it shares " + nameOf(group) + " with " + diagnosis.addresses(List.of(voter))
@@ -210,15 +213,38 @@ public final class ClusterHealth {
         long others = map.activeMembers().stream()
                 .filter(member -> member.id() != node && answers.containsKey(member.id()))
                 .count();
-        if (others < ClusterMap.REPLICAS) {
-            return "only " + others + " other active nodes answer, and " + ClusterMap.REPLICAS
-                    + " replicas need one each";
+        if (others < map.replicas()) {
+            return "only " + others + " other active nodes answer, and " + map.replicas() + " replicas need one each"
+                    + (map.replicas() == ClusterMap.MOST_REPLICAS
+                            ? ". To shrink further, run `muster replicas 3` first"
+                            : "");
         }
         return stuckGroups().stream()
                 .filter(stuck -> votersOf(stuck.group()).contains(node))
                 .map(stuck -> "it holds " + nameOf(stuck.group()) + ", which cannot serve")
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Why groups cannot be given so many replicas now, or null if they can. Moves that are left do not matter. */
+    public @Nullable String whyUnsafeToHave(int replicas) {
+        long answering = map.activeMembers().stream()
+                .filter(member -> answers.containsKey(member.id()))
+                .count();
+        if (answering < replicas) {
+            return "only " + answering + " active nodes answer, and " + replicas + " replicas need one each";
+        }
+        for (int group : replicasByGroup.keySet()) {
+            List<Integer> unready = votersOf(group).stream()
+                    .filter(voter -> !isCaughtUp(group, voter))
+                    .toList();
+            if (primaryOf(group) < 0 || isRestoring(group)) {
+                return nameOf(group) + " cannot serve";
+            } else if (replicas < map.replicas() && !unready.isEmpty()) {
+                return nameOf(group) + " is on " + diagnosis.addresses(unready) + ", which is down or catching up";
+            }
+        }
+        return null;
     }
 
     /** The size of one copy of a group of the map, with any that have just been split off it. */

@@ -24,11 +24,16 @@ import org.jspecify.annotations.Nullable;
  * @param groups in rising order of id, the directory last. Their ranges cover every slot once.
  */
 public record ClusterMap(Header header, List<Member> membersAndRemoved, List<GroupPlacement> groups) {
-    /** Replicas of each group, where there are that many nodes. */
-    public static final int REPLICAS = 3;
+    /** Replicas of each group, where there are that many nodes, unless the operator has asked for the most. */
+    public static final int FEWEST_REPLICAS = 3;
+
+    public static final int MOST_REPLICAS = 5;
 
     /** The format of every map up to version 6. A later one's format is its cluster's version. */
     private static final int FORMAT_UP_TO_VERSION_6 = 1;
+
+    /** Set in the format's byte if groups have the most replicas. */
+    private static final int HAS_MOST_REPLICAS = 0x80;
 
     private static final String ID_SEPARATOR = ":";
     private static final int IDS_SKIPPED_AT_RENEWAL = 1000;
@@ -36,11 +41,12 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     /**
      * What is not an entry.
      *
-     * @param rosterVersion the version in which a member last changed
+     * @param rosterVersion the version in which a member, or the count of replicas, last changed
      * @param decidedAt the version that the planner's last orders made
      * @param forgottenThrough members removed in this version or earlier are no longer listed
      * @param planned whether the intended placement takes account of every member and group
      * @param clusterVersion the version of the formats and protocols that the cluster uses
+     * @param replicas how many each group is to have
      */
     public record Header(
             String clusterId,
@@ -50,7 +56,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
             long forgottenThrough,
             int nextNodeId,
             boolean planned,
-            int clusterVersion) {}
+            int clusterVersion,
+            int replicas) {}
 
     public ClusterMap {
         membersAndRemoved = Collections.unmodifiableList(membersAndRemoved);
@@ -69,7 +76,9 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
         }
         groups.add(GroupPlacement.founded(Slots.DIRECTORY, Slots.DIRECTORY + 1, directoryVoters, 1));
         return new ClusterMap(
-                new Header(clusterId, 1, 1, 1, 0, members.getLast().id() + 1, true, Versions.CURRENT), members, groups);
+                new Header(clusterId, 1, 1, 1, 0, members.getLast().id() + 1, true, Versions.CURRENT, FEWEST_REPLICAS),
+                members,
+                groups);
     }
 
     private static List<Member> admitted(List<Member> founders) {
@@ -119,19 +128,29 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     }
 
     public ClusterMap withClusterId(String id) {
-        return with(id, clusterVersion());
+        return with(id, clusterVersion(), replicas());
     }
 
     /** For a first map. A running cluster is raised by {@link MapEdit#raise}. */
     public ClusterMap withClusterVersion(int clusterVersion) {
-        return with(clusterId(), clusterVersion);
+        return with(clusterId(), clusterVersion, replicas());
     }
 
     public int clusterVersion() {
         return header.clusterVersion();
     }
 
-    private ClusterMap with(String id, int clusterVersion) {
+    /** For a first map. A running cluster is changed by {@link MapEdit#setReplicas}. */
+    public ClusterMap withReplicas(int replicas) {
+        return with(clusterId(), clusterVersion(), replicas);
+    }
+
+    /** How many replicas each group is to have, where there are that many nodes. */
+    public int replicas() {
+        return header.replicas();
+    }
+
+    private ClusterMap with(String id, int clusterVersion, int replicas) {
         Header h = header;
         return new ClusterMap(
                 new Header(
@@ -142,7 +161,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
                         h.forgottenThrough(),
                         h.nextNodeId(),
                         h.planned(),
-                        clusterVersion),
+                        clusterVersion,
+                        replicas),
                 membersAndRemoved,
                 groups);
     }
@@ -310,7 +330,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     public byte[] changesSince(long version) {
         long since = version < header.forgottenThrough() ? 0 : version;
         int format = clusterVersion() == Versions.PREVIOUS ? FORMAT_UP_TO_VERSION_6 : clusterVersion();
-        ByteWriter out = new ByteWriter().u8(format).text(header.clusterId()).varint(header.version());
+        ByteWriter out = new ByteWriter().u8(replicas() == MOST_REPLICAS ? format | HAS_MOST_REPLICAS : format);
+        out.text(header.clusterId()).varint(header.version());
         out.varint(header.rosterVersion()).varint(header.decidedAt()).varint(header.forgottenThrough());
         out.varint(header.nextNodeId()).bool(header.planned()).varint(since);
         out.list(
@@ -353,7 +374,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
                         version,
                         nextNodeId,
                         header.planned(),
-                        clusterVersion()),
+                        clusterVersion(),
+                        replicas()),
                 List.of(),
                 groups.stream().map(group -> group.replanned(version)).toList());
     }
@@ -386,7 +408,9 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     }
 
     private static Header readHeader(ByteReader in) {
-        int format = in.u8();
+        int first = in.u8();
+        boolean hasMostReplicas = first == (Versions.CURRENT | HAS_MOST_REPLICAS);
+        int format = hasMostReplicas ? Versions.CURRENT : first;
         if (format != FORMAT_UP_TO_VERSION_6 && format != Versions.CURRENT) {
             throw new MalformedException("the cluster map has format " + format + ", which this release does not read");
         }
@@ -398,7 +422,8 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
                 in.varint(),
                 in.natural(),
                 in.bool(),
-                Math.max(format, Versions.PREVIOUS));
+                Math.max(format, Versions.PREVIOUS),
+                hasMostReplicas ? MOST_REPLICAS : FEWEST_REPLICAS);
     }
 
     private static <T> List<T> merge(List<T> old, Collection<T> changed, ToIntFunction<T> id) {

@@ -37,7 +37,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         int missing = absent.size() + lost.size();
         List<Integer> disksToTrust = List.of();
         String advice;
-        if (2 * absent.size() >= voters.size() || !absentMajority(group).isEmpty()) {
+        if (2 * absent.size() >= voters.size() || !absentMajority(group, voters).isEmpty()) {
             advice = "Too few of its replicas are running. Start " + addresses(toBringBack)
                     + ". If they are gone for good, " + SALVAGE + ".";
         } else if (replicas.values().stream().allMatch(replica -> replica.end() < 0)) {
@@ -101,7 +101,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
     private List<Integer> awaitedBy(int group, List<Integer> voters, Map<Integer, ReplicaReport> replicas) {
         Set<Integer> awaited = new TreeSet<>();
         voters.stream().filter(voter -> !answers.containsKey(voter)).forEach(awaited::add);
-        awaited.addAll(absentMajority(group));
+        awaited.addAll(absentMajority(group, voters));
         replicas.values().forEach(replica -> awaited.addAll(replica.waitingFor()));
         return List.copyOf(awaited);
     }
@@ -184,10 +184,14 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                         .anyMatch(replica -> replica.group() == group && replica.primary() == node.getKey()));
     }
 
-    private List<Integer> absentMajority(int group) {
+    /** Five voters that are to become three can still do without any two. */
+    private List<Integer> absentMajority(int group, List<Integer> voters) {
         GroupPlacement planned = map.groupOwning(group);
         List<Integer> absent = absentAmong(planned.nodes());
-        return 2 * absent.size() > planned.target().size() ? absent : List.of();
+        int count = voters.size() >= ClusterMap.MOST_REPLICAS
+                ? ClusterMap.MOST_REPLICAS
+                : planned.target().size();
+        return 2 * absent.size() > count ? absent : List.of();
     }
 
     String addresses(List<Integer> nodes) {

@@ -23,6 +23,7 @@ public final class MapEdit {
     private boolean planned;
     private boolean decided;
     private int clusterVersion;
+    private int replicas;
 
     public MapEdit(ClusterMap base) {
         this.base = base;
@@ -30,23 +31,26 @@ public final class MapEdit {
         nextNodeId = base.header().nextNodeId();
         planned = base.header().planned();
         clusterVersion = base.clusterVersion();
+        replicas = base.replicas();
     }
 
     /** The next version, or the same map if nothing changed. */
     public ClusterMap result() {
-        if (members.isEmpty() && groups.isEmpty() && !decided && clusterVersion == base.clusterVersion()) {
+        boolean isSameRoster = members.isEmpty() && replicas == base.replicas();
+        if (isSameRoster && groups.isEmpty() && !decided && clusterVersion == base.clusterVersion()) {
             return base;
         }
         ClusterMap.Header old = base.header();
         ClusterMap.Header header = new ClusterMap.Header(
                 old.clusterId(),
                 version,
-                members.isEmpty() ? old.rosterVersion() : version,
+                isSameRoster ? old.rosterVersion() : version,
                 decided ? version : old.decidedAt(),
                 members.isEmpty() ? old.forgottenThrough() : forgettable(),
                 nextNodeId,
                 planned,
-                clusterVersion);
+                clusterVersion,
+                replicas);
         return base.with(header, members.values(), groups.values());
     }
 
@@ -55,6 +59,21 @@ public final class MapEdit {
         if (toVersion == Versions.CURRENT && roster == base.header().rosterVersion()) {
             clusterVersion = toVersion;
         }
+    }
+
+    /** It counts as a change of the roster, which voids the plans and the checks of drains that were made for the old count. */
+    public void setReplicas(int count) {
+        int active = base.activeMembers().size();
+        if (count != ClusterMap.FEWEST_REPLICAS && count != ClusterMap.MOST_REPLICAS) {
+            throw new Refusal(Status.BAD_ARGUMENT, "a group can have 3 or 5 replicas, not " + count);
+        } else if (base.clusterVersion() < Versions.CURRENT) {
+            throw new Refusal(Status.FAILED, Versions.needsRaise("a change of the count of replicas"));
+        } else if (count > replicas && active < count) {
+            throw new Refusal(
+                    Status.FAILED, "there are " + active + " active nodes for " + count + " replicas; add nodes first");
+        }
+        planned &= count == replicas;
+        replicas = count;
     }
 
     /** Returns the node's id. */
@@ -98,11 +117,12 @@ public final class MapEdit {
         long others = base.activeMembers().stream()
                 .filter(other -> other.id() != member.id())
                 .count();
-        if (others < ClusterMap.REPLICAS) {
+        if (others < replicas) {
             throw new Refusal(
                     Status.FAILED,
                     "without " + member.address() + " there would be " + others + " active nodes for "
-                            + ClusterMap.REPLICAS + " replicas; add a node first");
+                            + replicas + " replicas; add a node first"
+                            + (replicas == ClusterMap.MOST_REPLICAS ? ", or run `muster replicas 3`" : ""));
         }
         setState(member, Member.State.DRAINING);
     }
@@ -165,6 +185,9 @@ public final class MapEdit {
                 && reachedPlan == group.planVersion()
                 && end == group(id).end()) {
             put(group(id).arrived(version));
+            // A repair that went to any node with room has put the group's growth off.
+            planned &=
+                    replicas == ClusterMap.FEWEST_REPLICAS || group.intended().size() == replicas;
         }
     }
 

@@ -49,12 +49,13 @@ public final class Balancer {
         restingUntil.values().removeIf(until -> until <= now);
         Set<Integer> overloaded = new HashSet<>();
         List<Directive> orders = new ArrayList<>();
-        // With three nodes, each applies every call whichever is primary, so a swap is not worth its pause.
+        // With no more nodes than replicas, each applies every call whichever is primary, so a swap is not worth its
+        // pause.
         if (!loadByGroup.isEmpty()
                 && suspects.isEmpty()
                 && map.isSettled()
                 && map.members().stream().noneMatch(member -> map.isAside(member.id()))
-                && map.activeMembers().size() > ClusterMap.REPLICAS) {
+                && map.activeMembers().size() > map.replicas()) {
             Map<Integer, List<GroupPlacement>> led = map.dataGroups().stream()
                     .collect(
                             Collectors.groupingBy(GroupPlacement::preferredPrimary, TreeMap::new, Collectors.toList()));

@@ -1,6 +1,5 @@
 package io.muster.placement.plan;
 
-import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.state.core.Slots;
@@ -13,8 +12,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Chooses each active node's copyset: itself and the two nodes that back every group it owns. Where zones and machines
- * allow, each node also backs exactly two copysets, so it has at most six peers and there are no more replica sets than
+ * Chooses each active node's copyset: itself and the two or four nodes that back every group it owns. Where zones and machines
+ * allow, each node also backs that many copysets, so it has at most 6 or 20 peers and there are no more replica sets than
  * nodes. It keeps today's copysets as far as it can, fills the gaps, and then makes only changes that lower a cost,
  * so it always ends. Nodes are named by their index in the list of active members.
  */
@@ -23,6 +22,9 @@ final class Copysets {
     // twice its share before replicas double up in the others, and a machine is shared only as a last resort.
     private static final int SHARED_ZONE_COST = 12;
     private static final int SHARED_MACHINE_COST = 200;
+    /** Five replicas must form pairs in three zones, so a third in a zone costs this much more than its two pairs. */
+    private static final int THIRD_OF_FIVE_COST = 12;
+
     private static final int CANDIDATES_PER_STEP = 30_000;
     private static final int MAX_GO_BETWEENS = 32;
     private static final int MAX_IDLERS = 8;
@@ -41,11 +43,11 @@ final class Copysets {
     private int unimproved;
     private int candidatesSeen;
 
-    Copysets(List<Member> active, List<GroupPlacement> groups) {
+    Copysets(List<Member> active, List<GroupPlacement> groups, int replicas) {
         nodes = active;
         zones = numbered(Member::zone);
         machines = numbered(Member::machine);
-        followersEach = Math.min(ClusterMap.REPLICAS, active.size()) - 1;
+        followersEach = Math.min(replicas, active.size()) - 1;
         groupsOwned = new int[active.size()];
         followers = new int[active.size()][followersEach];
         for (int node = 0; node < active.size(); node++) {
@@ -168,7 +170,7 @@ final class Copysets {
         candidatesSeen += 2 * size();
         for (int between : goBetweens) {
             for (int other : backedBy(between)) {
-                int otherPosition = followers[other][0] == between ? 0 : 1;
+                int otherPosition = positionOf(other, between);
                 for (int idler : idlers) {
                     candidatesSeen++;
                     if (fits(other, otherPosition, idler)) {
@@ -187,7 +189,7 @@ final class Copysets {
                 && clashCost(owner, position, node) <= clashCost(owner, position, followers[owner][position]);
     }
 
-    /** The best node for a place. Burdens up to {@code freeBurden} count alike, which lets newcomers form triples. */
+    /** The best node for a place. Burdens up to {@code freeBurden} count alike, which lets newcomers form copysets of their own. */
     private int cheapest(int owner, int position, int freeBurden) {
         int best = EMPTY;
         int bestCost = Integer.MAX_VALUE;
@@ -210,14 +212,25 @@ final class Copysets {
 
     /** Breaks ties: a peer already; else a newcomer, which has nothing to move; else one with groups to spare. */
     private int appeal(int owner, int position, int node) {
-        int mate = mateOf(owner, position);
-        int ties = (isIn(node, owner) ? 1 : 0) + (mate != EMPTY && (isIn(node, mate) || isIn(mate, node)) ? 1 : 0);
+        int ties = isIn(node, owner) ? 1 : 0;
+        for (int other = 0; other < followersEach; other++) {
+            int mate = followers[owner][other];
+            ties += other != position && mate != EMPTY && (isIn(node, mate) || isIn(mate, node)) ? 1 : 0;
+        }
         return ties * 4 * Slots.COUNT + (groupsOwned[node] == 0 ? 2 * Slots.COUNT : groupsOwned[node]);
     }
 
     private int clashCost(int owner, int position, int node) {
-        int mate = mateOf(owner, position);
-        return clashCost(owner, node) + (mate == EMPTY ? 0 : clashCost(mate, node));
+        int cost = 0;
+        int inSameZone = 0;
+        for (int other = 0; other < followersEach; other++) {
+            int mate = other == position ? owner : followers[owner][other];
+            if (mate != EMPTY) {
+                cost += clashCost(mate, node);
+                inSameZone += zones[mate] == zones[node] ? 1 : 0;
+            }
+        }
+        return followersEach > 2 && inSameZone >= 2 ? cost + THIRD_OF_FIVE_COST : cost;
     }
 
     int clashCost(int one, int other) {
@@ -225,8 +238,14 @@ final class Copysets {
                 + (machines[one] == machines[other] ? SHARED_MACHINE_COST : 0);
     }
 
-    private int mateOf(int owner, int position) {
-        return followersEach < 2 ? EMPTY : followers[owner][1 - position];
+    /** The node's place among the owner's followers, or -1. */
+    private int positionOf(int owner, int node) {
+        for (int position = 0; position < followersEach; position++) {
+            if (followers[owner][position] == node) {
+                return position;
+            }
+        }
+        return EMPTY;
     }
 
     private int burden(int node) {
@@ -234,12 +253,7 @@ final class Copysets {
     }
 
     private boolean isIn(int owner, int node) {
-        for (int follower : followers[owner]) {
-            if (follower == node) {
-                return true;
-            }
-        }
-        return owner == node;
+        return owner == node || positionOf(owner, node) != EMPTY;
     }
 
     private void assign(int owner, int position, int node) {

@@ -158,8 +158,10 @@ final class Fitting {
 
     private boolean makesRoom(Pass pass) {
         double most = Math.min(FULL, pass.giver().fullness() - LEAST_RELIEF);
+        // A third replica in a zone would be a majority even of five.
+        boolean mayAddPair = mayShareZones && matesBeside(pass.taker(), pass, Member::zone) <= 1;
         return pass.taker().fullnessWith(bytes[pass.position()]) < most
-                && addedClashes(pass, Member::zone) <= (mayShareZones ? 1 : 0);
+                && addedClashes(pass, Member::zone) <= (mayAddPair ? 1 : 0);
     }
 
     private int addedCopies(Pass pass) {
@@ -170,14 +172,16 @@ final class Fitting {
 
     /** How many more pairs of the group's replicas would share a zone, or a machine. */
     private long addedClashes(Pass pass, Function<Member, String> domain) {
-        String left = domain.apply(pass.giver().member);
-        String entered = domain.apply(pass.taker().member);
+        return matesBeside(pass.taker(), pass, domain) - matesBeside(pass.giver(), pass, domain);
+    }
+
+    /** How many of the replicas that stay are in this holder's zone, or on its machine. */
+    private long matesBeside(Holder holder, Pass pass, Function<Member, String> domain) {
         return holdersOf(placed.get(pass.position()))
                 .filter(mate -> mate.member.id() != pass.giver().member.id())
                 .map(mate -> domain.apply(mate.member))
-                .filter(name -> !name.isEmpty())
-                .mapToLong(name -> (name.equals(entered) ? 1L : 0L) - (name.equals(left) ? 1L : 0L))
-                .sum();
+                .filter(name -> !name.isEmpty() && name.equals(domain.apply(holder.member)))
+                .count();
     }
 
     private void make(Pass pass) {

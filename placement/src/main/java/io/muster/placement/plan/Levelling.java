@@ -10,9 +10,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Zones of unequal sizes make some nodes back a copyset more or less than the rest, which is a third of their share. This
+ * Zones of unequal sizes make some nodes back a copyset more or less than the rest, which is up to a third of their share. This
  * last step of a placement passes single replicas from node to node to even that out, where it costs no zone or machine.
- * It does nothing when every node backs two copysets. Nodes are named by their index in {@link Copysets}.
+ * It does nothing when every node backs equally many copysets. Nodes are named by their index in {@link Copysets}.
  */
 final class Levelling {
     private static final int TOLERANCE_PERCENT = 20;

@@ -112,13 +112,14 @@ final class Moves {
         boolean fitsInTheEnd = occupancy.hasRoomOnceAllHaveMoved();
         Set<Integer> draining = idsOf(map, Member.State.DRAINING); // The command that began it has weighed the room.
         for (GroupPlacement group : waiting) {
-            if (fitsInTheEnd || !Collections.disjoint(draining, group.target())) {
+            boolean shrinks = group.intended().size() < group.target().size(); // It frees more room than it takes.
+            if (fitsInTheEnd || shrinks || !Collections.disjoint(draining, group.target())) {
                 return List.of(start(group));
             }
         }
         return waiting.stream()
                 .filter(group -> Collections.disjoint(dead, group.target())
-                        && group.target().size() >= group.intended().size())
+                        && group.target().size() == group.intended().size())
                 .map(group -> new Directive(Directive.Kind.INTEND, group.id(), group.target()))
                 .toList();
     }

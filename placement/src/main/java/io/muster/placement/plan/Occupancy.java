@@ -46,18 +46,21 @@ final class Occupancy {
                 .filter(each -> group.target().contains(each.id()))
                 .toList();
         return candidates.stream()
-                .filter(each ->
-                        !mates.contains(each) && !shares(each, mates, Member::machine) && canTake(group, each.id()))
-                .min(Comparator.<Member, Boolean>comparing(each -> shares(each, mates, Member::zone))
+                .filter(each -> !mates.contains(each)
+                        && countBeside(each, mates, Member::machine) == 0
+                        && canTake(group, each.id()))
+                .min(Comparator.<Member>comparingLong(each -> countBeside(each, mates, Member::zone))
                         .thenComparingDouble(each -> fullness(each.id(), held.getOrDefault(each.id(), 0L))))
                 .map(taker -> group.target().stream()
                         .map(id -> id == node ? taker.id() : id)
                         .toList());
     }
 
-    private static boolean shares(Member member, List<Member> mates, Function<Member, String> domain) {
+    private static long countBeside(Member member, List<Member> mates, Function<Member, String> domain) {
         String name = domain.apply(member);
-        return !name.isEmpty() && mates.stream().map(domain).anyMatch(name::equals);
+        return name.isEmpty()
+                ? 0
+                : mates.stream().map(domain).filter(name::equals).count();
     }
 
     private boolean canTake(GroupPlacement group, int node) {

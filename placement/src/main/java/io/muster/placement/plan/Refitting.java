@@ -75,9 +75,9 @@ final class Refitting {
     }
 
     private static List<Directive> partingZones(Draft draft, ClusterMap map) {
-        long before = Zones.countSharing(map, map.groups().stream().map(GroupPlacement::target));
-        long after =
-                Zones.countSharing(map, IntStream.range(0, map.groups().size()).mapToObj(draft::nodesOf));
+        long before = Zones.countDependingOnOne(map, map.groups().stream().map(GroupPlacement::target));
+        long after = Zones.countDependingOnOne(
+                map, IntStream.range(0, map.groups().size()).mapToObj(draft::nodesOf));
         return after < before && draft.leavesEveryNodeRoomy() ? draft.orders() : List.of();
     }
 }

@@ -23,11 +23,12 @@ final class Shares {
     private final int most;
     private int lacking;
     private int surplus;
-    private int overlapWanted = ClusterMap.REPLICAS;
+    private int overlapWanted;
 
     Shares(ClusterMap map, Copysets copysets) {
         this.map = map;
         this.copysets = copysets;
+        overlapWanted = map.replicas();
         copysetIds = IntStream.range(0, copysets.size())
                 .mapToObj(copysets::nodesOf)
                 .map(copysets::idsOf)

@@ -33,7 +33,7 @@ record Stage(List<Member> nodes, boolean isLast) {
         }
         List<Member> active = map.activeMembers();
         int size = sizeAfter(
-                Math.max(holders.size(), ClusterMap.REPLICAS),
+                Math.max(holders.size(), map.replicas()),
                 active.size(),
                 map.dataGroups().size());
         if (size >= active.size()) {

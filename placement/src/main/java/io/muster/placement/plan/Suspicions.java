@@ -67,7 +67,7 @@ public final class Suspicions {
         return suspects;
     }
 
-    /** The active members whose time is up, if the others are a majority and have room for three replicas. */
+    /** The active members whose time is up, if the others are a majority and have room for all replicas. */
     List<Integer> overdue(NavigableMap<Integer, Long> suspects, ClusterMap map, long now) {
         if (suspects.isEmpty()) {
             return List.of();
@@ -80,14 +80,14 @@ public final class Suspicions {
             // The last nodes to come back from a mass restart get a whole grace period of their own.
             patientUntil = now + settings.graceMillis();
         }
-        if (!areEnough(active - silent.size(), active)) {
+        if (!areEnough(active - silent.size(), map)) {
             return List.of();
         }
         long grace = now < patientUntil ? settings.massGraceMillis() : settings.graceMillis();
         // Nodes that fell silent together go together: giving one up changes who watches the others.
         boolean due =
                 silent.stream().anyMatch(node -> suspects.getOrDefault(node, 0L) >= grace + settings.pulseMillis());
-        return due && areEnough(countInReach(map, silent), active)
+        return due && areEnough(countInReach(map, silent), map)
                 ? silent.stream()
                         .filter(node -> suspects.getOrDefault(node, 0L) >= grace - settings.pulseMillis())
                         .toList()
@@ -101,7 +101,8 @@ public final class Suspicions {
                 .count();
     }
 
-    private static boolean areEnough(long survivors, int active) {
-        return survivors >= ClusterMap.REPLICAS && 2 * survivors > active;
+    private static boolean areEnough(long survivors, ClusterMap map) {
+        return survivors >= map.replicas()
+                && 2 * survivors > map.activeMembers().size();
     }
 }

@@ -65,7 +65,7 @@ public final class Setup {
     private long bulkLogBytes;
     private IntUnaryOperator heapFactors = _ -> 1;
     private int groups;
-    private int replicas = ClusterMap.REPLICAS;
+    private int replicas = ClusterMap.FEWEST_REPLICAS;
     private IntFunction<String> zones = _ -> "";
 
     public Setup(int nodes) {
@@ -76,7 +76,8 @@ public final class Setup {
     public static Setup draw(Dice dice) {
         Setup setup = new Setup(dice.oneOf(1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7));
         if (dice.chance(0.9)) {
-            setup.groups(dice.oneOf(1, 1, 2, 3, 4), setup.nodes >= 5 && dice.chance(0.5) ? 5 : ClusterMap.REPLICAS);
+            setup.groups(
+                    dice.oneOf(1, 1, 2, 3, 4), setup.nodes >= 5 && dice.chance(0.5) ? 5 : ClusterMap.FEWEST_REPLICAS);
         }
         setup.foundersMeet = true;
         setup.hasDnsName = true;

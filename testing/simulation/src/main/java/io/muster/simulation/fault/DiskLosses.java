@@ -56,7 +56,7 @@ final class DiskLosses {
         this.cluster = cluster;
         this.dice = dice;
         soleVoterFolders = new SoleVoterFolders(cluster);
-        this.foundedWithThree = cluster.members().size() >= ClusterMap.REPLICAS;
+        this.foundedWithThree = cluster.members().size() >= ClusterMap.FEWEST_REPLICAS;
         foundedAlone = cluster.members().size() == 1;
         harmsSoleVoters = foundedAlone && dice.chance(0.3);
         watchForStartOvers();
@@ -236,7 +236,7 @@ final class DiskLosses {
     private boolean isEverythingReplicated() {
         ClusterHealth health = cluster.health();
         return cluster.newestMap().groups().stream()
-                .allMatch(group -> health.votersOf(group.id()).size() >= ClusterMap.REPLICAS
+                .allMatch(group -> health.votersOf(group.id()).size() >= ClusterMap.FEWEST_REPLICAS
                         && (!group.moving() || foundedWithThree));
     }
 

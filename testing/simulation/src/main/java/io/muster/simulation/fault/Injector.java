@@ -122,7 +122,7 @@ final class Injector {
                 }
             }
             case DRAIN -> {
-                if (cluster.members().size() > ClusterMap.REPLICAS) {
+                if (cluster.members().size() > ClusterMap.FEWEST_REPLICAS) {
                     cluster.operator().drain(victim);
                 }
             }
@@ -187,7 +187,7 @@ final class Injector {
     /** A drain may outlast the other faults, and the node then returns while the work is being finished. */
     private void retireAndBringBack(Machine machine) {
         bringBackDrainedNodes();
-        if (!hasRetiredOne && machine.isMember() && cluster.members().size() > ClusterMap.REPLICAS) {
+        if (!hasRetiredOne && machine.isMember() && cluster.members().size() > ClusterMap.FEWEST_REPLICAS) {
             hasRetiredOne = true;
             diskLosses.backUp(machine);
             cluster.operator().drain(machine);

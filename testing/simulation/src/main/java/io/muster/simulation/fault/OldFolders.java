@@ -44,12 +44,12 @@ public final class OldFolders {
     public void play() {
         int group = cluster.newestMap().groupOwning(Slots.ofName(COUNTER)).id();
         cluster.health().votersOf(group).forEach(node -> voters.add(cluster.machineOf(node)));
-        if (voters.size() < ClusterMap.REPLICAS || !cluster.health().isHealthy()) {
+        if (voters.size() < ClusterMap.FEWEST_REPLICAS || !cluster.health().isHealthy()) {
             return;
         }
         cluster.liveClients().forEach(SimulatedClient::kill);
         Collections.shuffle(voters, dice);
-        switch (dice.nextInt(voters.size() == ClusterMap.REPLICAS ? 4 : 3)) {
+        switch (dice.nextInt(voters.size() == ClusterMap.FEWEST_REPLICAS ? 4 : 3)) {
             case 0 -> putCopiesBackInPlace();
             case 1 -> startFoldersLeftBehind();
             case 2 -> startOriginalsBesideEmptiedDisks();

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-class DrainForecastTest {
+class PlanForecastTest {
     @Test
     void theLastNodeOfAZoneMustHaveRoomForACopyOfEverything() {
         assertThat(whyNoRoomWithoutTheLast(Layouts.founded(6, 3), 80)).startsWith("host-2:7400 would hold");
@@ -54,7 +54,7 @@ class DrainForecastTest {
     private static String whyNoRoomOnDisks(Map<Integer, Long> room) {
         ClusterMap map = Layouts.founded(4, 0);
         Map<Integer, Long> limits = map.members().stream().collect(Collectors.toMap(Member::id, _ -> 1L << 40));
-        return DrainForecast.whyNoRoom(map, map.members().getLast(), _ -> 10 << 20, limits, room, Set.of());
+        return PlanForecast.whyNoRoom(map, map.members().getLast(), _ -> 10 << 20, limits, room, Set.of());
     }
 
     /** Each node has room for this share of one copy of the data. */
@@ -63,6 +63,6 @@ class DrainForecastTest {
         long limit = groupBytes * map.groups().size() * percent / 100;
         Map<Integer, Long> limits = map.members().stream().collect(Collectors.toMap(Member::id, _ -> limit));
         limits.keySet().removeAll(Set.of(down));
-        return DrainForecast.whyNoRoom(map, map.members().getLast(), _ -> groupBytes, limits, Map.of(), Set.of());
+        return PlanForecast.whyNoRoom(map, map.members().getLast(), _ -> groupBytes, limits, Map.of(), Set.of());
     }
 }

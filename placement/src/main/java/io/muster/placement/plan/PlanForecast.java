@@ -14,12 +14,12 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** What the other nodes would hold after a drain, by the plan that the directory would make. Zones make shares unequal. */
-public final class DrainForecast {
-    private DrainForecast() {}
+/** What the nodes would hold after a drain or a change of the count of replicas, by the plan that the directory would make. Zones make shares unequal. */
+public final class PlanForecast {
+    private PlanForecast() {}
 
     /**
-     * Why the others could not hold the node's data, or null if they could. Three of them must be active and running. One
+     * Why the others could not hold the node's data, or null if they could. Enough of them must be active and running. One
      * that is down may come back or be given up, so the data must fit either way.
      *
      * @param bytesOf the size of each of the map's groups
@@ -39,6 +39,28 @@ public final class DrainForecast {
         }
         MapEdit edit = new MapEdit(map);
         edit.drain(leaving);
+        return whyNoRoomAfter(edit, bytesOf, limitBytes, diskRoomBytes, blank);
+    }
+
+    /** The same for this many replicas of each group. */
+    public static @Nullable String whyNoRoomFor(
+            ClusterMap map,
+            int replicas,
+            IntToLongFunction bytesOf,
+            Map<Integer, Long> limitBytes,
+            Map<Integer, Long> diskRoomBytes,
+            Set<Integer> blank) {
+        MapEdit edit = new MapEdit(map);
+        edit.setReplicas(replicas);
+        return whyNoRoomAfter(edit, bytesOf, limitBytes, diskRoomBytes, blank);
+    }
+
+    private static @Nullable String whyNoRoomAfter(
+            MapEdit edit,
+            IntToLongFunction bytesOf,
+            Map<Integer, Long> limitBytes,
+            Map<Integer, Long> diskRoomBytes,
+            Set<Integer> blank) {
         String overfull = whichOverfills(edit.result(), bytesOf, limitBytes, diskRoomBytes);
         List<Member> down = edit.result().activeMembers().stream()
                 .filter(member -> !limitBytes.containsKey(member.id()) && !blank.contains(member.id()))
@@ -65,7 +87,7 @@ public final class DrainForecast {
         map.activeMembers().forEach(member -> limitBytes.putIfAbsent(member.id(), smallest));
         GroupSizes sizes = new GroupSizes(
                 group -> bytesOf.applyAsLong(group.id()), node -> limitBytes.getOrDefault(node, smallest));
-        // A drain is a choice, so the data must fit with the zones kept apart.
+        // The change is a choice, so the data must fit with the zones kept apart.
         Draft draft = new Draft(map, new Stage(map.activeMembers(), true), sizes, false);
         while (!draft.advance()) {
             // It works in short steps for the sake of a node's thread, which this is not.
