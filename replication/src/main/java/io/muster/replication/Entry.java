@@ -13,7 +13,7 @@ public record Entry(long term, Payload bytes) {
     /** A leader's first entry. Since version 5 a random i32 follows, which names its era, and since version 6 a true. */
     public static final int NEW_TERM = 0;
 
-    static final int MEMBERSHIP = 1;
+    public static final int MEMBERSHIP = 1;
 
     public Entry(long term, byte[] bytes) {
         this(term, Payload.of(bytes));

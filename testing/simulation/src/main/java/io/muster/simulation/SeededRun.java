@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
@@ -65,11 +66,16 @@ public final class SeededRun {
     /** And the calls on many items. */
     private static final long MANY_ITEMS_SALT = 931L << 32;
 
+    /** And the changes of the count of replicas. */
+    private static final long REPLICAS_SALT = 535L << 32;
+
     private final World world;
     private final Dice dice;
     private final Dice leasesDice;
     private final Dice upgradeDice;
     private final Dice manyItemsDice;
+    private final Dice replicasDice;
+    private final boolean changesReplicas;
     private final boolean finishesUpgrade;
     private final boolean hasLeases;
     private final boolean endsWithRestore;
@@ -105,6 +111,16 @@ public final class SeededRun {
         finishesUpgrade = beginsAtPreviousVersion && upgradeDice.chance(0.8);
         if (beginsAtPreviousVersion) {
             setup.beginAtPreviousVersion();
+        }
+        replicasDice = new Dice(seed + REPLICAS_SALT);
+        changesReplicas = replicasDice.chance(0.7)
+                && setup.nodes() >= ClusterMap.MOST_REPLICAS
+                && beginsAtPreviousVersion == finishesUpgrade;
+        if (changesReplicas) {
+            world.count("setup", "count of replicas drawn");
+            setup.keepFiveReplicas();
+            int zones = replicasDice.oneOf(0, 3, 3, 3, 4);
+            setup.zones(machine -> zones == 0 ? "" : "zone-" + machine % zones);
         }
         Dice memoryDice = new Dice(~seed);
         shortOfMemory = memoryDice.chance(0.15) && backup == null;
@@ -172,6 +188,9 @@ public final class SeededRun {
         Nemesis nemesis = new Nemesis(cluster, favoured);
         if (backup != null) {
             nemesis.keepRepairable();
+        }
+        if (changesReplicas) {
+            nemesis.alsoChangeReplicas(replicasDice);
         }
         world.runFor(turmoil);
         world.note("nemesis", "stops");
@@ -254,6 +273,20 @@ public final class SeededRun {
         cluster.liveClients().forEach(SimulatedClient::checkThatItLosesNoItem);
         cluster.history().check();
         await("a healthy cluster", () -> cluster.health().isHealthy(), true);
+        if (changesReplicas) {
+            requireAllReplicas();
+        }
+    }
+
+    /** Groups that were founded with five beside a map of three keep them until the next plan. */
+    private void requireAllReplicas() {
+        ClusterMap map = cluster.newestMap();
+        ClusterHealth health = cluster.health();
+        for (GroupPlacement group : map.groups()) {
+            if (health.votersOf(group.id()).size() < map.replicas()) {
+                throw new Violation("a healthy cluster lacks some of the " + map.replicas() + " replicas of " + group);
+            }
+        }
     }
 
     /** Whether all that is left to do is for a replica to fetch the group's state, which takes room. */

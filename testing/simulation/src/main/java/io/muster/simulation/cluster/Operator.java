@@ -8,6 +8,7 @@ import io.muster.client.Namespace;
 import io.muster.node.Node;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.UpgradeStep;
+import io.muster.placement.directory.Directory;
 import io.muster.placement.directory.Joining;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterHealth;
@@ -63,6 +64,13 @@ public final class Operator {
         insist(
                 muster -> muster.callAsync(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, "drain", machine.id()),
                 _ -> {});
+    }
+
+    /** Without the command's checks, which a fault can overtake. The directory may refuse. */
+    public void setReplicas(int count, Consumer<ModelResult> then) {
+        insist(
+                muster -> muster.callAsync(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, Directory.REPLICAS, count),
+                then);
     }
 
     public void setCordon(Machine machine, boolean isOn) {

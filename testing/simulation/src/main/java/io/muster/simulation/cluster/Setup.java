@@ -66,6 +66,7 @@ public final class Setup {
     private IntUnaryOperator heapFactors = _ -> 1;
     private int groups;
     private int replicas = ClusterMap.FEWEST_REPLICAS;
+    private boolean keepsFiveReplicas;
     private IntFunction<String> zones = _ -> "";
 
     public Setup(int nodes) {
@@ -117,6 +118,16 @@ public final class Setup {
         groups = count;
         replicas = replicasEach;
         return this;
+    }
+
+    /** The first map asks for five replicas if its groups have five, and its version allows that. */
+    public Setup keepFiveReplicas() {
+        keepsFiveReplicas = true;
+        return this;
+    }
+
+    public int nodes() {
+        return nodes;
     }
 
     public Setup networkLatency(long nanos) {
@@ -289,7 +300,10 @@ public final class Setup {
     }
 
     ClusterMap foundingMap() {
-        return placedGroups().withClusterVersion(firstVersion);
+        ClusterMap map = placedGroups().withClusterVersion(firstVersion);
+        return keepsFiveReplicas && replicas == ClusterMap.MOST_REPLICAS && firstVersion == Versions.CURRENT
+                ? map.withReplicas(replicas)
+                : map;
     }
 
     private ClusterMap placedGroups() {

@@ -3,6 +3,8 @@ package io.muster.simulation.cluster;
 import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Payload;
+import io.muster.replication.Entry;
+import io.muster.replication.Membership;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -43,10 +45,26 @@ final class WatchedStore implements Store {
                                 || (store.synced() >= ticket
                                         && (trustedThrough.get(group) >= ticket || !isRecovering(group)))));
         noteIfLoggingAlone(group);
+        if (entry.byteAt(0) == Entry.MEMBERSHIP) {
+            checkZones(group, index, Membership.read(new Entry(term, entry).body()));
+        }
         if (lastIndexByGroup.put(group, index) >= index) {
             machine.reached(Moment.LOG_CUT_BACK);
         }
         machine.reached(lastTermByGroup.put(group, term) < term ? Moment.NEW_TERM_LOGGED : Moment.ENTRY_LOGGED);
+    }
+
+    private void checkZones(int group, long index, Membership next) {
+        RunningNode running = machine.running();
+        for (GroupReplica held :
+                running == null ? List.<GroupReplica>of() : running.node().replicas()) {
+            if (held.id == group
+                    && held.replica.leader() != null
+                    && ZoneAudit.check(
+                            running.node().map(), group, held.replica.log().membershipAt(index - 1), next)) {
+                machine.count("zones checked at " + next.voters().size() + " voters");
+            }
+        }
     }
 
     /** A folder that a fault has touched can do that only by its mark, which holds for all its sound replicas. */

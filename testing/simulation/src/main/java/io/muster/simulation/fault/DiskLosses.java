@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which nodes may be running on a wrong folder, until they have recovered. With one such node every promise must
- * hold. With two, or if it is a group's only voter, the cluster may refuse calls for good, but must still give no wrong answer.
+ * hold, and so it must with two where groups have five replicas. Otherwise, with two, or if it is a group's only voter, the cluster may refuse calls for good, but must still give no wrong answer.
  */
 final class DiskLosses {
     final SoleVoterFolders soleVoterFolders;
+    final ReplicaCounts replicaCounts;
 
     private final Cluster cluster;
     private final Dice dice;
@@ -44,6 +45,7 @@ final class DiskLosses {
     private final boolean harmsSoleVoters;
 
     private List<Integer> harmed = List.of();
+    private boolean areTwoOfFiveHarmed;
     private boolean isSoleVoterHarmed;
     private boolean isSoleVoterMended;
     private boolean isFounded;
@@ -56,6 +58,7 @@ final class DiskLosses {
         this.cluster = cluster;
         this.dice = dice;
         soleVoterFolders = new SoleVoterFolders(cluster);
+        replicaCounts = new ReplicaCounts(cluster);
         this.foundedWithThree = cluster.members().size() >= ClusterMap.FEWEST_REPLICAS;
         foundedAlone = cluster.members().size() == 1;
         harmsSoleVoters = foundedAlone && dice.chance(0.3);
@@ -93,8 +96,26 @@ final class DiskLosses {
     /** Null if no disk may be lost now. The node that is still recovering can always lose its disk again. */
     @Nullable
     Machine claim(Machine wanted) {
+        if (claimAsSecondOfFive(wanted)) {
+            return cluster.machineOf(wanted.id());
+        }
         boolean granted = claimAll(List.of(wanted));
         return granted || harmed.size() == 1 ? cluster.machineOf(harmed.getFirst()) : null;
+    }
+
+    private boolean claimAsSecondOfFive(Machine wanted) {
+        boolean granted = harmed.size() == 1
+                && !harmed.contains(wanted.id())
+                && wanted.id() >= 0
+                && cluster.haveFoundersMet()
+                && replicaCounts.hasFiveEverywhere()
+                && excusedCopiesBeside(List.of(wanted)).allMatch(copy -> harmed.contains(copy.id()));
+        if (granted) {
+            harmed = List.of(harmed.getFirst(), wanted.id());
+            areTwoOfFiveHarmed = true;
+            writtenAtRecovery.clear();
+        }
+        return granted;
     }
 
     /** Returns false if some disk is harmed already. */
@@ -120,6 +141,7 @@ final class DiskLosses {
                                         + (doubtful.equals(wanted) ? " in a healthy cluster" : ""));
             }
             harmed = doubtful.stream().map(Machine::id).toList();
+            areTwoOfFiveHarmed = harmed.size() == 2 && replicaCounts.hasFiveEverywhere();
             watchRecovery();
         }
         return granted;
@@ -197,8 +219,13 @@ final class DiskLosses {
         return harmed;
     }
 
+    /** Whether that is more than the cluster must recover from. */
     boolean areTwoHarmed() {
-        return harmed.size() > 1;
+        return harmed.size() > 1 && !areTwoOfFiveHarmed;
+    }
+
+    boolean areTwoOfFiveHarmed() {
+        return areTwoOfFiveHarmed;
     }
 
     /** The machine must be down. */
@@ -282,10 +309,12 @@ final class DiskLosses {
             }
             harmed.forEach(this::requireOneProcess);
             if (harmed.stream().allMatch(this::hasRecovered)) {
-                cluster.world()
-                        .count(harmed, areTwoHarmed() ? "recovered from two lost disks" : "recovered from a lost disk");
+                String lost = areTwoOfFiveHarmed
+                        ? "two lost disks of five"
+                        : areTwoHarmed() ? "two lost disks" : "a lost disk";
+                cluster.world().count(harmed, "recovered from " + lost);
                 harmed = List.of();
-                isSoleVoterHarmed = isSoleVoterMended = false;
+                areTwoOfFiveHarmed = isSoleVoterHarmed = isSoleVoterMended = false;
                 soleVoterFolders.forget();
                 writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);

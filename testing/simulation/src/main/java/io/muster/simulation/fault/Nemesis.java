@@ -60,9 +60,15 @@ public final class Nemesis {
         scheduleNext();
     }
 
+    /** Until the faults stop, an operator changes the count of replicas now and then. */
+    public void alsoChangeReplicas(Dice ownDice) {
+        injector.diskLosses.replicaCounts.keepChanging(ownDice, injector.diskLosses::areTwoOfFiveHarmed);
+    }
+
     /** Undoes every fault that is still in force, and starts every node that is down. */
     public void stop() {
         stopped = true;
+        injector.diskLosses.replicaCounts.stop();
         injector.undoAll();
     }
 
@@ -73,7 +79,7 @@ public final class Nemesis {
 
     /** If so, the cluster may rightly refuse calls for good. */
     public boolean areTwoDisksHarmed() {
-        return harmedNodes().size() > 1;
+        return injector.diskLosses.areTwoHarmed();
     }
 
     /** If so, it may refuse calls until the operator has started that node's current folder. */
