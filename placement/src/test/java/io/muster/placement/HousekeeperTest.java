@@ -157,16 +157,34 @@ class HousekeeperTest {
         assertThat(cluster.newestMap().activeMembers()).hasSize(size);
     }
 
-    @Test
-    void aPartitionOrAMassRestartMovesNothing() {
-        FakeCluster cluster = new FakeCluster(24, 3, 1);
-        List<FakeNode> zone = cluster.nodes.values().stream()
+    @ParameterizedTest
+    @ValueSource(ints = {9, 24, 48})
+    void aDeadZoneIsRepairedAsSoonAsADeadNodeIs(int size) {
+        FakeCluster cluster = new FakeCluster(size, 3, 1);
+        cluster.run(2_000);
+        cluster.nodes.values().forEach(node -> node.up = node.id() % 3 != 1);
+
+        cluster.run(25_000);
+        assertThat(cluster.copies).isZero();
+
+        cluster.run(15_000);
+        assertThat(cluster.newestMap().activeMembers().size()).isLessThan(size);
+        assertThat(cluster.runUntilHealthy()).isLessThan(60_000);
+        assertThat(cluster.newestMap().activeMembers()).hasSize(size * 2 / 3);
+    }
+
+    /** The third that is cut off is of several zones, or of the only one. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void aPartitionOrAMassRestartMovesNothing(int zones) {
+        FakeCluster cluster = new FakeCluster(24, zones, 1);
+        List<FakeNode> third = cluster.nodes.values().stream()
                 .filter(node -> node.id() % 3 == 1)
                 .toList();
 
-        zone.forEach(node -> node.side = 1);
+        third.forEach(node -> node.side = 1);
         cluster.run(120_000);
-        zone.forEach(node -> node.side = 0);
+        third.forEach(node -> node.side = 0);
         cluster.runUntilHealthy();
 
         cluster.nodes.values().forEach(node -> node.up = false);

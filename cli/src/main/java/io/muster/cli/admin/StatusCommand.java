@@ -13,7 +13,6 @@ import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
-import io.muster.placement.map.Zones;
 import io.muster.protocol.Versions;
 import io.muster.state.core.Slots;
 import java.time.Duration;
@@ -153,8 +152,7 @@ public final class StatusCommand implements Callable<Integer> {
                 Stream.of(
                                 flawedTypes,
                                 view.describeUnreachedOutvotedCopies(),
-                                view.map().describeAside(),
-                                Zones.warnings(view.map()),
+                                health.warnings(),
                                 NodeStatus.warningsOf(view.statuses().values()))
                         .flatMap(List::stream)
                         .toList(),

@@ -95,6 +95,16 @@ public final class ClusterHealth {
         return problems;
     }
 
+    /** What placement and the replicas give cause to know, though every group may serve. */
+    public List<String> warnings() {
+        return Stream.of(
+                        map.describeAside(),
+                        Zones.warnings(map),
+                        diagnosis.describeWaits(group -> primaryOf(group) >= 0))
+                .flatMap(List::stream)
+                .toList();
+    }
+
     public List<NodeSummary> nodes() {
         return map.members().stream().map(this::summarize).toList();
     }

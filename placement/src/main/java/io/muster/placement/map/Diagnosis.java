@@ -1,12 +1,15 @@
 package io.muster.placement.map;
 
 import io.muster.placement.map.ClusterHealth.StuckGroup;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,7 +61,8 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         } else if (2 * missing > voters.size()) {
             advice = addresses(lost) + " lost data, which only a majority can restore. Start " + addresses(absent)
                     + ", or start " + addresses(lost)
-                    + " on its current folder if you have that. If both are gone for good, " + SALVAGE + ".";
+                    + " on its current folder if you have that. If " + (missing == 2 ? "both" : "they")
+                    + " are gone for good, " + SALVAGE + ".";
         } else if (!survivors.isEmpty() && survivors.containsAll(unproven)) {
             disksToTrust = survivors;
             advice = addresses(lost) + " has lost its data, and no other node can tell whether "
@@ -96,6 +100,26 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + " and the network between them.";
         }
         return new StuckGroup(group, toBringBack, disksToTrust, advice);
+    }
+
+    /** Five replicas serve without a voter that waits for one that is down, so no stuck group tells of that. */
+    List<String> describeWaits(IntPredicate isServing) {
+        List<String> waits = new ArrayList<>();
+        new TreeMap<>(answers).forEach((node, replicas) -> {
+            List<Integer> absent = absentAmong(replicas.stream()
+                    .filter(replica ->
+                            isServing.test(replica.group()) && replica.voters().contains(node))
+                    .flatMap(replica -> replica.waitingFor().stream())
+                    .distinct()
+                    .sorted()
+                    .toList());
+            if (!absent.isEmpty()) {
+                waits.add(
+                        describe(node) + " cannot prove its disk without " + addresses(absent)
+                                + ". Its groups serve meanwhile, and it counts again once what is down is back or has been replaced");
+            }
+        });
+        return waits;
     }
 
     private List<Integer> awaitedBy(int group, List<Integer> voters, Map<Integer, ReplicaReport> replicas) {

@@ -4,7 +4,7 @@ package io.muster.placement.map;
  * How patient and how eager the cluster's housekeeping is. Give every node the same.
  *
  * @param graceMillis how long a node may be silent before its replicas are rebuilt elsewhere
- * @param massGraceMillis the same when many nodes are silent at once, as in a partition or the loss of a zone
+ * @param massGraceMillis the same when many nodes are silent at once and are not all in one zone, as in a partition
  * @param settleMillis how long the members must stay the same before groups are placed on them, so that nodes which
  *     join together are planned for together
  * @param movesPerNode how many groups a node may be receiving at a time, and how many it may be sending

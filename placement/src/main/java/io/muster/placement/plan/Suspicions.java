@@ -76,7 +76,7 @@ public final class Suspicions {
         List<Integer> silent = suspects.keySet().stream()
                 .filter(node -> map.isIn(node, Member.State.ACTIVE))
                 .toList();
-        if (silent.size() > Math.max(1, active * MASS_PERCENT / 100)) {
+        if (silent.size() > Math.max(1, active * MASS_PERCENT / 100) && !isOutageOfOneZone(silent, map)) {
             // The last nodes to come back from a mass restart get a whole grace period of their own.
             patientUntil = now + settings.graceMillis();
         }
@@ -92,6 +92,17 @@ public final class Suspicions {
                         .filter(node -> suspects.getOrDefault(node, 0L) >= grace - settings.pulseMillis())
                         .toList()
                 : List.of();
+    }
+
+    /** Until a dead zone is repaired, every group is one failure from stopping. A zone with most of the nodes says nothing. */
+    private static boolean isOutageOfOneZone(List<Integer> silent, ClusterMap map) {
+        String zone = Objects.requireNonNull(map.member(silent.getFirst())).zone();
+        List<Member> active = map.activeMembers();
+        List<Integer> inZone = active.stream()
+                .filter(member -> member.zone().equals(zone))
+                .map(Member::id)
+                .toList();
+        return !zone.isEmpty() && inZone.containsAll(silent) && 2 * inZone.size() < active.size();
     }
 
     /** A node whose watchers are all cut off from here is accused by nobody, so the survivors must be heard. */

@@ -57,6 +57,12 @@ class FiveReplicasStoriesTest extends Story {
         voters.get(1).start();
 
         assertReturns(send(ADD), 4);
+        world.runFor(3 * SECOND);
+        assertThat(cluster.health().warnings())
+                .singleElement()
+                .asString()
+                .startsWith(voters.get(1).address() + " cannot prove its disk without "
+                        + voters.get(0).address());
         untilHealthy();
         assertThat(voters()).hasSize(5).doesNotContain(voters.getFirst());
     }
@@ -75,6 +81,27 @@ class FiveReplicasStoriesTest extends Story {
         voters.get(1).crash();
         world.runFor(3 * SECOND);
         assertThat(cluster.health().whyUnsafeToStop(last)).contains("down or catching up");
+    }
+
+    @Test
+    void groupsThatAreShrinkingFromFiveCanBeVouchedForWhileTwoNodesStayDown() {
+        add(3);
+        changeTo(5);
+        List<Machine> voters = voters();
+        cluster.operator().setReplicas(3, _ -> {});
+        within(MINUTE, () -> cluster.newestMap().group(groupOfObjects()).moving());
+        cluster.members().forEach(Machine::cutPower);
+        List<Integer> leaving = cluster.newestMap().group(groupOfObjects()).leaving();
+
+        cluster.members().stream()
+                .filter(machine -> !leaving.contains(machine.id()))
+                .forEach(Machine::start);
+        world.runFor(5 * SECOND);
+
+        assertThat(cluster.health().stuckGroups())
+                .filteredOn(stuck -> stuck.group() == groupOfObjects())
+                .singleElement()
+                .satisfies(stuck -> assertThat(stuck.disksToTrust()).hasSize(voters.size() - leaving.size()));
     }
 
     /** Four voters would stop with the zone that has two of them. */
