@@ -26,11 +26,11 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
                 return;
             }
         }
-        if (now.voters().size() > target.size() && drop(now, bestToLeave(now.voters()))) {
+        if (now.voters().size() > target.size() && !mustAddFirst(now) && drop(now, bestToLeave(now.voters()))) {
             return;
         }
         List<Integer> ready = now.learners().stream().filter(this::isReady).toList();
-        List<Integer> due = growsPastThree(now) ? nextToAdd(now, ready) : ready;
+        List<Integer> due = hasChoiceOfZones(now) ? nextToAdd(now, ready) : ready;
         if (!due.isEmpty()) {
             promote(now, due.getFirst(), progressOf(due.getFirst()).life);
             return;
@@ -50,8 +50,16 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
         return Objects.requireNonNull(leader.progressOf(learner));
     }
 
-    private boolean growsPastThree(Membership now) {
-        return now.voters().size() >= 3 && now.voters().size() < target.size();
+    /** Four voters in two zones would leave a majority in one of them. */
+    private boolean mustAddFirst(Membership now) {
+        return target.size() >= 3
+                && now.voters().size() == target.size() + 1
+                && crowdingWithout(bestToLeave(now.voters()), now.voters()) > state.host.crowdingOf(target);
+    }
+
+    /** In a swap, it is the voter that leaves that is chosen. */
+    private boolean hasChoiceOfZones(Membership now) {
+        return now.voters().size() >= 3 && target.size() >= 3 && now.voters().size() != target.size();
     }
 
     /**
@@ -83,11 +91,15 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
     }
 
     private int bestToLeave(List<Integer> voters) {
-        Comparator<Integer> byCrowdingLeft = Comparator.comparingInt(leaving -> state.host.crowdingOf(
-                voters.stream().filter(node -> !node.equals(leaving)).toList()));
+        Comparator<Integer> byCrowdingLeft = Comparator.comparingInt(leaving -> crowdingWithout(leaving, voters));
         return Collections.min(
                 surplusAmong(voters),
                 byCrowdingLeft.thenComparing(this::isHealthy).thenComparing(node -> node == state.self));
+    }
+
+    private int crowdingWithout(int leaving, List<Integer> voters) {
+        return state.host.crowdingOf(
+                voters.stream().filter(node -> node != leaving).toList());
     }
 
     private List<Integer> surplusAmong(List<Integer> voters) {

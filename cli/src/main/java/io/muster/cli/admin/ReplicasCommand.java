@@ -40,7 +40,7 @@ public final class ReplicasCommand implements Runnable {
         ClusterView view = options.survey().take();
         Survey survey = options.surveyFrom(view);
         long begun = (view.map().replicas() == count ? view.map() : begin(view, survey)).version();
-        Polling.find(
+        ClusterMap end = Polling.find(
                         wait,
                         Drain.POLL,
                         () -> survey.tryTake()
@@ -49,7 +49,7 @@ public final class ReplicasCommand implements Runnable {
                 .orElseThrow(() -> CommandFailure.noAnswer(
                         "the groups are still changing to " + count + " replicas; see `muster status`"));
         System.out.println("Every group has " + count + " replicas"
-                + (view.map().activeMembers().size() < count ? ", once there are that many nodes." : "."));
+                + (end.activeMembers().size() < count ? ", once there are that many nodes." : "."));
     }
 
     private ClusterMap begin(ClusterView first, Survey survey) {

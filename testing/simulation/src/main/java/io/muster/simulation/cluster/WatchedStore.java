@@ -56,8 +56,10 @@ final class WatchedStore implements Store {
 
     private void checkZones(int group, long index, Membership next) {
         RunningNode running = machine.running();
-        for (GroupReplica held :
-                running == null ? List.<GroupReplica>of() : running.node().replicas()) {
+        if (running == null) {
+            return;
+        }
+        for (GroupReplica held : running.node().replicas()) {
             if (held.id == group
                     && held.replica.leader() != null
                     && ZoneAudit.check(
