@@ -215,8 +215,8 @@ class HousekeeperTest {
     }
 
     @Test
-    void aLostZoneIsRepairedInTheEnd() {
-        FakeCluster cluster = new FakeCluster(24, 3, 1);
+    void manyNodesThatAreLostInSeveralZonesAreRepairedInTheEnd() {
+        FakeCluster cluster = new FakeCluster(24, 4, 1);
         cluster.run(1_000);
 
         cluster.nodes.values().forEach(node -> node.up = node.id() % 3 != 0);
