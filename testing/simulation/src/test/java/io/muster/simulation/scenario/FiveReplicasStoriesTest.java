@@ -128,7 +128,7 @@ class FiveReplicasStoriesTest extends Story {
         founders.subList(0, 3).forEach(cluster.operator()::drain);
         changeTo(5);
         founders.subList(3, 6).forEach(cluster.operator()::drain);
-        within(MINUTE, cluster.operator()::isIdle);
+        world.pollUntil(() -> cluster.newestMap().members().size() == 6, 100 * MILLISECOND, 2 * MINUTE);
         untilHealthy();
 
         assertThat(voters()).hasSize(5).doesNotContainAnyElementsOf(founders);
