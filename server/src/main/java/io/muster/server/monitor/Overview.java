@@ -92,7 +92,7 @@ record Overview(
                 .map(summary -> row(summary, reports.byNode.get(summary.member().id())))
                 .toList();
         List<String> warnings = Stream.concat(
-                        map.describeAside().stream(), NodeStatus.warningsOf(reports.statuses()).stream())
+                        health.warnings().stream(), NodeStatus.warningsOf(reports.statuses()).stream())
                 .toList();
         boolean isAnyOverQuota =
                 work.runs() != null && work.runs().rows().stream().anyMatch(Run::overQuota);
