@@ -6,7 +6,7 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
-import io.muster.server.monitor.Reports.Report;
+import io.muster.server.monitor.MemberReports.Report;
 import io.muster.state.api.HotObject;
 import io.muster.state.core.Slots;
 import java.util.Arrays;
@@ -81,7 +81,7 @@ record Overview(
 
     record HotRow(@Nullable String namespace, String type, String name, long rate) {}
 
-    static Overview of(int node, Reports reports, List<long[]> history, Names names, Work work) {
+    static Overview of(int node, MemberReports reports, List<long[]> history, Names names, Work work) {
         ClusterMap map = reports.map;
         Map<Integer, List<ReplicaReport>> replicas = reports.replicas();
         ClusterHealth health = reports.health();

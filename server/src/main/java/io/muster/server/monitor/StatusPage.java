@@ -47,7 +47,7 @@ final class StatusPage {
         Monitor.Look look = monitor.look();
         ClusterMap map = look.map();
         int self = look.status().node();
-        Reports reports = new Reports(map);
+        MemberReports reports = new MemberReports(map);
         Names names = new Names();
         Work work;
         try (Muster muster = ownClient().build();
@@ -62,7 +62,7 @@ final class StatusPage {
     }
 
     ClusterHealth askHealth(ClusterMap map) {
-        Reports reports = new Reports(map);
+        MemberReports reports = new MemberReports(map);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             reports.askAll(threads, this::clientOf);
         }

@@ -20,7 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** What a cluster's members say of themselves. Those that do not answer are left out. */
-final class Reports {
+final class MemberReports {
     /** One node's answer. */
     record Report(NodeStatus status, Activity activity) {}
 
@@ -28,7 +28,7 @@ final class Reports {
     final Map<Integer, Report> byNode = new ConcurrentHashMap<>();
     private final Set<Integer> blank = ConcurrentHashMap.newKeySet();
 
-    Reports(ClusterMap map) {
+    MemberReports(ClusterMap map) {
         this.map = map;
     }
 
