@@ -18,7 +18,7 @@ from .plan import Plan, record_of
 #: Of one share's histograms in one round: 8 MiB, which the smallest nodes take.
 SUMS_OF_A_ROUND = 1 << 20
 #: Their cache lines are still there when they are counted.
-_ROWS_AT_ONCE = 4096
+_ROWS_AT_ONCE = 2048
 
 
 class Root(NamedTuple):
@@ -41,7 +41,7 @@ class Top:
     def descend(self, binning: Binning, share: Binned) -> Iterator[tuple[Array, Array, Array]]:
         """For some drawn rows at a time: their numbers, the nodes that they reach, and all the share's draws."""
         draws = share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
-        drawn, splits, columns = numpy.flatnonzero(draws), numpy.array(self.splits, numpy.int32), binning.columns
+        drawn, splits, columns = numpy.flatnonzero(draws > 0), numpy.array(self.splits, numpy.int32), binning.columns
         for first in range(0, len(drawn), _ROWS_AT_ONCE):
             rows = drawn[first : first + _ROWS_AT_ONCE]
             find_leaves(share.bins, rows, columns, splits, nodes := numpy.empty_like(rows))

@@ -8,10 +8,10 @@ from typing import Any
 from numba import int64, uint64
 from numba.cpython.unsafe.numbers import trailing_zeros
 
-from .compiling import compiled, inlined, transpose_square
+from .compiling import compiled, inlined, prefetch, transpose_square
 from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array
 
-_TILE = 64
+_TILE, _ROWS_IN_STEP = 64, 16
 
 
 @inlined
@@ -72,12 +72,23 @@ def bin_in(row: Array, offset: int, gap: int) -> Any:
 
 @compiled
 def find_leaves(bins: Array, rows: Array, columns: Array, splits: Array, leaves: Array) -> None:
-    """Of the rows with those numbers. `columns` has each one's offset in a row, and its bin of gaps."""
-    for index in range(len(rows)):
-        row, node = bins[uint64(rows[index])], uint64(0)
-        while splits[node, FEATURE] >= 0:
-            offset, gap = columns[uint64(splits[node, FEATURE]), 0], columns[uint64(splits[node, FEATURE]), 1]
-            own = bin_in(row, offset, gap)
-            goes_right = (own > splits[node, LAST_LEFT_BIN]) & ((own != gap) | (splits[node, GAPS_GO_LEFT] == 0))
-            node = uint64(splits[node, LEFT_CHILD] + goes_right)
-        leaves[index] = node
+    """Of the rows with those numbers. `columns` has each one's offset in a row, and its bin of gaps.
+
+    A tile's rows take each step together and nothing branches, so their reads overlap.
+    """
+    for first in range(0, len(rows), _ROWS_IN_STEP):
+        end, is_moving = min(first + _ROWS_IN_STEP, len(rows)), True
+        for index in range(first, end):
+            leaves[uint64(index)] = 0
+            ahead = rows[uint64(min(index + _ROWS_IN_STEP, len(rows) - 1))] * bins.shape[1]
+            for byte in (0, bins.shape[1] // 2, bins.shape[1] - 1):
+                prefetch(bins, ahead + byte)
+        while is_moving:
+            is_moving = False
+            for index in range(uint64(first), uint64(end)):
+                split = splits[uint64(leaves[index])]
+                column = columns[uint64(max(split[FEATURE], 0))]
+                own = bin_in(bins[uint64(rows[index])], column[0], column[1])
+                goes_right = (own > split[LAST_LEFT_BIN]) & ((own != column[1]) | (split[GAPS_GO_LEFT] == 0))
+                leaves[index] = max(leaves[index], split[LEFT_CHILD] + goes_right)  # Children follow their parents.
+                is_moving |= split[FEATURE] >= 0

@@ -36,12 +36,16 @@ def add_rows(
             continue
         own, draws, first, end = bins[row], all_draws[row], uint64(firsts[place]), uint64(firsts[place + 1])
         out[place - len(firsts) + 1] += 1
-        for part in range(max(1, parts) + rule.counts_draws):
-            channel = channels - 1 if part == max(1, parts) else classes[row] if rule.classes else part
-            amount = (amounts[row, part] if part < parts else 1) * draws
-            for block in range(first, end):
-                at = blocks[block, 3] + bin_in(own, blocks[block, 1], blocks[block, 2]) * channels
-                out[uint64(at + channel)] += amount
+        weight = (amounts[row, 0] if parts else 1) * draws
+        channel = classes[row] if rule.classes else 0
+        for block in range(first, end):
+            at = blocks[block, 3] + bin_in(own, blocks[block, 1], blocks[block, 2]) * channels
+            out[uint64(at + channel)] += weight
+            if parts > 1:
+                for part in range(1, parts):
+                    out[uint64(at + part)] += amounts[row, uint64(part)] * draws
+            if rule.counts_draws:
+                out[uint64(at + channels - 1)] += draws
 
 
 @compiled
