@@ -1,0 +1,59 @@
+# A run's calls in one object
+
+## The problem
+
+[Batches](executor-batches.md) took the executor from 200 calls a second to about 8,000, and no further. A call that travelled alone was still about seven commits in a row on a queue and two maps, so one call at a time took 8 to 10 ms,
+and calls of 100 ms kept 182 to 190 of 256 workers busy. Keeping calls in order on a queue that could not put one back took three steps between worker and driver. Quick calls that met through files could deadlock in batches.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Many-item methods on queues and maps | Rejected on reading, and not measured. They shorten the driver's part. But cancelling and counting attempts still need a `compare-and-set` between receiving and beginning, so a call stays at four commits or more, and the reordering stays in Python. |
+| Tasks | Rejected earlier: a set has a fixed count and no payload, and a task cannot be cancelled. |
+| **A built-in type** | Chosen. `put` wakes a worker, and `finish-next` wakes the driver, so a call is two commits. The object has each call by its number, so handing back, cancelling and counting deaths are each a few lines in one place. |
+
+The type is `run:calls`, since no deployed type can have a colon in its name. It needs version 7, so `Run` does, and there is one path only.
+
+**One lease for each worker, and none for each batch.** A lease for each batch would need a client's key and its bookkeeping on every call. The worker's seat is a lease like a permit's, so renewing, the standby and notice of a death came unchanged.
+
+**One group is enough.** A worker makes at most one request for each batch, and the driver cannot submit more than about 20,000 calls a second, which a group takes twenty times over. That is reasoning: 6,000 workers were not run.
+The group's memory is bounded in three ways. The driver lets in 32 MiB. The object hands out nothing while it has four uncollected reports for each worker. The size above which a pickle is stored apart, and so spread over groups, falls from 256 KiB to 8 KiB as workers grow from 128 to 4,096.
+
+**The object forms the batches,** when a worker asks, from the pace that workers have reported. The driver used to form them when it sent them, and had to hold calls back until it knew the pace.
+
+### Calls that wait for each other
+
+Two workers can each wait in a batch's first call for its second. A death does the like: the dead worker's successor takes a later call before the lost one is back.
+
+| Rule | Verdict |
+|---|---|
+| Deal calls out in stripes | It still deadlocks. With two workers, 0 and 3 wait for 2, which is behind 0. |
+| Interrupt the later call and run it again | It repeats effects with no fault to excuse that. |
+| Make the earlier call on a second thread | Two calls would share global state, such as a random seed, which no process pool allows. |
+| Have the driver start a worker | It cannot, with `workers=0` or a platform that is full. |
+| **The worker that overtook starts a second process for earlier calls only** | Chosen. Every call then has at least as many processes for the calls before it as a plain pool would give. |
+
+A stand-in doubles a worker's memory, so it waits until the call looks blocked. That is a second of idleness after a batch, whose calls were quick. After a death it is five, and a busy call never starts one, since the lost call may be what killed its worker.
+
+### Limits
+
+The worker enforces `call_limit`, because only it knows when the function began. A signal interrupts the call, and `faulthandler`'s timer ends the process a second later, since it needs no GIL.
+The object then sees a death after the limit, and fails the call without another try. A worker that only falls silent is judged by its last renewal, so a crash just before a short limit is tried again.
+
+Two tries at a platform's limit are fair only if one had a whole life. So after the first, only a worker that has made no call may take it.
+
+## Figures
+
+FIGURES
+
+## Wrong guesses
+
+- The sending thread was thought to lose the GIL to a busy loop that would yield every 5 ms. In fact each submission calls `os.getcwd`, which lets go of the GIL and takes it back at once, and that restarts a waiter's timer. This is from reading CPython, and was not traced.
+  The submitting thread now waits for the sender once for each `put`.
+- The first version took a call out of the driver's table and decided it in two steps. A `cancel` between them succeeded for a call that had run. Reading the code found that, and a test now holds the gap open.
+- `_run/` was expected to get much shorter. The path of a call did, but limits, duplicates, stand-ins and the handshake with 0.6.0 took the room. Half of the package is pickling and versions of modules, which did not change.
+
+## Cases
+
+`forests/restart-with-storage-redoes-everything` counts on a restarted run's results without `reuse=True`. `test_a_restart_with_storage_redoes_nothing` replaces it.
