@@ -64,7 +64,7 @@ def own_worker(night, *before):
             worker.kill()
 
 
-@pytest.mark.parametrize("how", ["sleeping", "deaf"])
+@pytest.mark.parametrize("how", ["sleeping", "holding the GIL", "deaf"])
 def test_a_call_past_its_limit_fails_once_and_frees_its_worker(name, how):
     with muster.Run(name, workers=1, call_limit=1) as night:
         with pytest.raises(TimeoutError, match="call_limit of 1 s"):
