@@ -137,14 +137,11 @@ def with_cancelling(dice, executor, _tables):
 
 
 def with_waiting(dice, executor, _tables):
-    """Calls wait for earlier ones. When a worker dies, its successor may rightly be given one of those that wait."""
+    """Calls wait for earlier ones."""
     oddities, prefix = draw_oddities(dice), uuid.uuid4().hex
     marks = [folder / f"{prefix}-{n}" for n in range(len(oddities))]
     awaited = [dice.choice([None, *marks[max(0, n - 3) : n]]) for n in range(len(marks))]
-    futures = [
-        executor.submit(quick, n, oddity, marks[n], awaited[n] if may_wait else None)
-        for n, oddity in enumerate(oddities)
-    ]
+    futures = [executor.submit(quick, n, oddity, marks[n], awaited[n]) for n, oddity in enumerate(oddities)]
     return [described(future.exception() or future.result()) for future in futures]
 
 
@@ -167,14 +164,14 @@ def run_program(seed, executor):
 
 
 if __name__ == "__main__":
-    folder, may_wait = Path(sys.argv[3]), "killing" not in sys.argv
+    folder, is_killing = Path(sys.argv[3]), "killing" in sys.argv
     with contextlib.ExitStack() as stack:
         if sys.argv[2] == "standard":
             chosen = stack.enter_context(ProcessPoolExecutor(2, multiprocessing.get_context("fork")))
         else:
-            run = stack.enter_context(muster.Run(sys.argv[2], workers=2, reuse=not may_wait))
+            run = stack.enter_context(muster.Run(sys.argv[2], workers=2, reuse=is_killing))
             chosen = run.executor
-            if not may_wait:
+            if is_killing:
                 threading.Thread(target=kill_workers, args=(run, random.Random(sys.argv[1])), daemon=True).start()
             stack.enter_context(joblib.parallel_config(backend="muster"))
         run_program(sys.argv[1], chosen)
