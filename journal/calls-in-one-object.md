@@ -45,7 +45,20 @@ Two tries at a platform's limit are fair only if one had a whole life. So after 
 
 ## Figures
 
-FIGURES
+From `python/bench/executor.py`, on a quiet machine of 32 cores: three nodes on twelve, and the driver and its workers on twenty. Ranges are of three runs, and other figures are single runs.
+
+| | Workers | Batches on queues | Now | Ray |
+|---|---|---|---|---|
+| Empty calls a second, by `submit` | 8 | 6,880-8,140 | 12,600-16,000 | 3,840 |
+| | 64 | 6,860-9,130 | 12,700 | |
+| | 256 | 3,770-6,960 | 8,880 | |
+| By `map` | 8 | 6,900-8,100 | 11,500-14,800 | |
+| | 64 | 6,130-8,550 | 11,800 | |
+| | 256 | 2,720-8,580 | 11,000 | |
+| Workers that calls of 100 ms keep busy | 256 | 182-190 | 229 | |
+| One call at a time, ms | 8 | 8.4-10.3 | 4.0-4.3 | 3.1 |
+| An argument of 100 MB, launched workers, s | 3 | | 0.82 | |
+| A result of 100 MB | 3 | | 0.70 | |
 
 ## Wrong guesses
 

@@ -83,7 +83,7 @@ public final class RunCalls extends Lessor {
     private static final int SEAT = CALL + 1;
     private static final int REPORT = SEAT + 1;
 
-    private final Reports reports = new Reports();
+    private final CallReports reports = new CallReports();
     private final Map<Long, WorkerSeat> seats = new TreeMap<>();
 
     /** By their parked requests. */
@@ -341,7 +341,9 @@ public final class RunCalls extends Lessor {
                 .mapToLong(outcome -> outcome.length + 16)
                 .sum();
         call.reserveFootprint(
-                length == 0 ? 0 : Reports.HEAP_BYTES_OF_EACH + 2 * call.rules().footprint(length));
+                length == 0
+                        ? 0
+                        : CallReports.HEAP_BYTES_OF_EACH + 2 * call.rules().footprint(length));
         return progress;
     }
 

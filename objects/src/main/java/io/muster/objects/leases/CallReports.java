@@ -12,7 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The outcomes of a run's calls, in the order in which they came. They stay until a driver says, so its successor finds them. */
-final class Reports {
+final class CallReports {
     static final int HEAP_BYTES_OF_EACH = 128;
 
     private static final int PAGE_BYTES = 1 << 20;
