@@ -27,7 +27,7 @@ processes = multiprocessing.get_context("fork")
 def do_tiny_tasks(token: str, name: str, given: argparse.Namespace) -> None:
     with muster.Client(namespace=token) as client:
         tasks = client.tasks(name, given.count, batch=given.batch, overlap=given.overlap)
-        tasks.run(lambda task: task.map(name).merge("sum", task.index))
+        tasks.run(lambda task: task.map("sums").merge(name, task.index))
 
 
 def time_tiny_tasks(client: muster.Client, token: str, given: argparse.Namespace) -> dict[str, object]:
@@ -37,7 +37,7 @@ def time_tiny_tasks(client: muster.Client, token: str, given: argparse.Namespace
             began = time.perf_counter()
             pool.starmap(do_tiny_tasks, [(token, name, given)] * given.workers)
             millis.append(round(1000 * (time.perf_counter() - began) / given.count, 4))
-            assert client.map(name).get("sum") == sum(range(given.count))
+            assert client.map("sums").get(name) == sum(range(given.count))
     return {"ms_per_task": statistics.median(millis), "each_set": millis}
 
 

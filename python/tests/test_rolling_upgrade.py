@@ -111,9 +111,19 @@ def replace_node(folder, index, release):
 def assert_that_version_7_is_refused_at(node):
     with muster.Client(node, nodes="only-given") as client:
         jobs = client.queue("jobs")
-        for call in (lambda: jobs.put_all([1])), (lambda: jobs.poll_many(1)), (lambda: client.map("m").get_all([])):
+        for call in (
+            lambda: jobs.put_all([1]),
+            lambda: jobs.poll_many(1),
+            lambda: client.map("m").get_all([]),
+            lambda: client.team("team", 1).level(0).run(print),
+        ):
             with pytest.raises(muster.DidNotHappenError, match="`muster upgrade finish`"):
                 call()
+        done = client.counter(name := uuid.uuid4().hex)
+        seen = []  # Tiny tasks finish one by one, so each sees the writes of those before it.
+        tiny = client.tasks(f"{name}/tasks", 5, batch=5, overlap=True)
+        tiny.run(lambda task: (seen.append(done.get()), task.counter(name).add()))
+        assert seen == [0, 1, 2, 3, 4]
     words = "call", "queue", "jobs", "take-many", "2", "--cluster", node
     refused = subprocess.run([PROGRAMS["current"], *words], capture_output=True, text=True, check=False)
     assert "`muster upgrade finish`" in refused.stderr

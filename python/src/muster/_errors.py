@@ -69,22 +69,26 @@ _SINCE_VERSION_7 = (
     "queue put-all",
     "queue receive-many",
     "queue try-receive-many",
+    "tasks alive",
     "tasks vacate",
     "tasks forfeit",
     "tasks handover",
 )
 _NEEDS_RAISE = (
-    "the method '{1}' of type '{0}' needs version 7, and the cluster is at version 6: run release 0.7.0 on every node, "
+    "{} needs version 7, and the cluster is at version 6: run release 0.7.0 on every node, "
     "and then `muster upgrade finish`"
 )
+#: What a node of release 0.6.0 makes of a team's claim.
+_REFUSAL_OF_TEAM = "claim: HINT must be a vector of longs, not bytes"
 
 
 def _explained(message: str) -> str:
     """Release 0.6.0 knows nothing of version 7's methods, and until the raise a group must refuse them in its words."""
     if "' has no method '" in message:
         for names in map(str.split, _SINCE_VERSION_7):
-            message = message.replace("type '{}' has no method '{}'".format(*names), _NEEDS_RAISE.format(*names))
-    return message
+            needs_raise = _NEEDS_RAISE.format("the method '{1}' of type '{0}'".format(*names))
+            message = message.replace("type '{}' has no method '{}'".format(*names), needs_raise)
+    return message.replace(_REFUSAL_OF_TEAM, _NEEDS_RAISE.format("a team"))
 
 
 class MisuseError(RuntimeError):

@@ -43,6 +43,7 @@ class Loop:
         """Only inside the worker's span, so that all can tell if it is left without being closed."""
         for holder in self.worker.holders():
             self._renewals.add(holder)
+        self._cover()
         if self._program is not None:
             self._program.loops.add(self.worker)
 
@@ -58,10 +59,13 @@ class Loop:
         if index is None:
             yield from self.worker.take_handover()
             return None
-        if (renewal := self.worker.renewal_of_new_grant()) is not None:
-            self._renewals.cover(self.worker, renewal)
+        self._cover()
         self._current = Task(index, self)
         return self._current
+
+    def _cover(self) -> None:
+        if (renewal := self.worker.renewal_of_new_grant()) is not None:
+            self._renewals.cover(self.worker, renewal)
 
     def check(self) -> None:
         self.worker.check()

@@ -92,7 +92,8 @@ class Worker:
         self._ending: tuple[int, ...] = ()
         #: Whether its last task had been won or its lease had ended. A claim then says what it is to do.
         self._beaten = False
-        self._grants = self._ended_grant = self._reported_grant = 0
+        self._grants = self._ended_grant = 0
+        self._reported_grant = -1 if isinstance(trail, Stint) else 0
         self._leaves_at = None if terms.limit is None else monotonic() + terms.limit
         #: Whether a team's level takes it for a holder of parts.
         self._is_seated = False
@@ -270,10 +271,10 @@ class Worker:
         return TASKS_DONE if self.all_done else TASKS_FAILED if self.has_failed else None
 
     def holds_tasks(self) -> bool:
-        return bool(self._held or self._ending)
+        return bool(self._held or self._ending) or self._is_seated
 
     def renewal_of_new_grant(self) -> bytes | None:
-        """The operation, once for each grant."""
+        """The operation, once for each grant. A team's worker has one at its start too, for its will."""
         if self._reported_grant == self._grants:
             return None
         self._reported_grant = self._grants

@@ -75,11 +75,16 @@ final class HeldTasks {
         first = unsent = 0;
         grants++;
         leaseEnded = false;
-        if (!hasWill) {
+        leaveWill();
+        caller.engine().heartbeats().start(renewal, lease.dividedBy(RENEWALS_PER_LEASE));
+    }
+
+    /** So that the set hears of the worker's death. */
+    synchronized void leaveWill() {
+        if (!hasWill && !released) {
             hasWill = true;
             caller.engine().wills().add(holder());
         }
-        caller.engine().heartbeats().start(renewal, lease.dividedBy(RENEWALS_PER_LEASE));
     }
 
     synchronized boolean mayFinishTogether() {

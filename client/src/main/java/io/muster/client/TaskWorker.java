@@ -292,6 +292,9 @@ final class TaskWorker {
         if (held.isEmpty()) {
             hasClaimed = true;
             isSeated = terms.level != null;
+            if (isSeated) {
+                held.leaveWill();
+            }
             Request<Object> claim = loopCallVia(limited(), "claim", withClaim());
             return send(terms.limit == null ? claim : claim.atWaitLimit(() -> new long[0]))
                     .thenCompose(this::claimed);

@@ -8,6 +8,7 @@ import io.muster.node.replica.GroupReplica;
 import io.muster.node.route.SystemCalls;
 import io.muster.node.status.CommitWaits;
 import io.muster.node.status.Outages;
+import io.muster.objects.core.HoldUp;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.CallHeader;
@@ -32,6 +33,9 @@ final class RoundReporter {
 
     /** By then a node that was down has said so, or has been silent for long enough. */
     private static final long WAIT_AFTER_OUTAGE_MILLIS = 3000;
+
+    /** By then a late worker with the usual lease has renewed that, finished, or been found dead. */
+    private static final long WAIT_FOR_LATE_WORKER_MILLIS = 4000;
 
     private final NodeClock clock;
     private final LongSupplier wallClockMillis;
@@ -82,12 +86,23 @@ final class RoundReporter {
             }
         }
         while (!fresh.isEmpty() && fresh.element().dueAt <= now) {
-            report(fresh.remove(), map);
+            Fresh due = fresh.remove();
+            if (awaitsLateWorker(due.round)) {
+                fresh.add(new Fresh(due.round, due.group, nextLookAt));
+            } else {
+                report(due, map);
+            }
         }
         takeRounds(groups, now);
         if (!isSending) {
             send(unsent.take());
         }
+    }
+
+    private boolean awaitsLateWorker(SlowRound round) {
+        return version.rules().recordsOutages()
+                && round.causes().holdUps().containsValue(HoldUp.LATE.word())
+                && Math.abs(clock.clusterTime() - round.endedAt()) < WAIT_FOR_LATE_WORKER_MILLIS;
     }
 
     /** Also of the groups that this node has led since the last look, but no longer does. */

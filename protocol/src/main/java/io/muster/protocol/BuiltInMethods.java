@@ -41,9 +41,13 @@ public final class BuiltInMethods {
             "queue put-all",
             "queue receive-many",
             "queue try-receive-many",
+            "tasks alive",
             "tasks vacate",
             "tasks forfeit",
             "tasks handover");
+
+    /** What a node of release 0.6.0 makes of a team's claim. */
+    private static final String REFUSAL_OF_TEAM = "claim: HINT must be a vector of longs, not bytes";
 
     private static final Pattern UNKNOWN_METHOD = Pattern.compile("type '([^']+)' has no method '([^']+)'");
 
@@ -68,6 +72,9 @@ public final class BuiltInMethods {
 
     /** Release 0.6.0 knows nothing of version 7's methods, and until the raise a group must refuse them in its words. */
     public static String explainRefusal(String message) {
+        if (message.contains(REFUSAL_OF_TEAM)) {
+            return message.replace(REFUSAL_OF_TEAM, Versions.needsRaise("a team"));
+        }
         Matcher unknown = UNKNOWN_METHOD.matcher(message);
         return unknown.find() && SINCE_VERSION_7.contains(unknown.group(1) + " " + unknown.group(2))
                 ? unknown.replaceFirst(Versions.needsRaise("the method '$2' of type '$1'"))

@@ -206,6 +206,7 @@ final class AttemptBatcher {
                 sendAgain(byDefeat.getOrDefault(false, List.of()), true);
                 onEnded(port, byDefeat.getOrDefault(true, List.of()), BatchEnding.BEATEN);
             } else {
+                tellSetOfLosers(port, rivals);
                 onEnded(port, rivals, BatchEnding.ALL_DONE);
             }
         });
@@ -289,9 +290,22 @@ final class AttemptBatcher {
         } else if (ending == BatchEnding.WON) {
             letGoOn(port, members, Claims.NO_TASKS);
         } else if (!members.isEmpty()) {
+            tellSetOfLosers(port, members);
             afterWinnersWrites(port, members, () -> letGoOn(port, members, CommonResults.of(true)));
         }
         sealThoseDue(port, true);
+    }
+
+    /** Nothing waits for this, which only serves the run's history. */
+    void tellSetOfLosers(BatcherPort port, List<WorkerCall> losers) {
+        long[] workers = losers.stream()
+                .filter(loser -> loser.isSinceRaise)
+                .mapToLong(loser -> loser.worker)
+                .distinct()
+                .toArray();
+        if (workers.length > 0) {
+            set.ask(port, set.operation("alive", workers), () -> {}, _ -> {});
+        }
     }
 
     void afterWinnersWrites(BatcherPort port, List<WorkerCall> beaten, Runnable then) {

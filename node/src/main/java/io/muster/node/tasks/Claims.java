@@ -246,7 +246,7 @@ final class Claims {
 
     /** Tasks that must be announced finish one by one, or the set could not tell which of them kills its workers. */
     private static long[] asToldTo(WorkerCall caller, long[] grant) {
-        if (!caller.canFinishTogether
+        if (!(caller.canAnnounce && caller.isSinceRaise)
                 || grant.length == 1
                 || Arrays.stream(grant).anyMatch(TaskCalls::isToAnnounce)) {
             return grant;

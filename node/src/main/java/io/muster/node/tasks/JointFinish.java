@@ -26,6 +26,7 @@ final class JointFinish {
         WorkerCall attempt = new WorkerCall(call.port, call.tag, call.worker, call.isRetry, call.deadline, call.gone);
         attempt.task = task;
         attempt.isFollowed = isFollowed;
+        attempt.isSinceRaise = true;
         attempt.joint = result -> onAnswer(task, result);
         return attempt;
     }

@@ -283,6 +283,7 @@ final class WaveDesk implements WaveExchange.Holder {
                     new WaveDriver(port, node.waves.pulls, node.sources, batcher.set, order, stuck).start();
                 }
             } else {
+                batcher.tellSetOfLosers(port, membersOf(unreserved()));
                 batcher.onEnded(port, close(), BatchEnding.ALL_DONE);
             }
             goOn();
@@ -324,6 +325,10 @@ final class WaveDesk implements WaveExchange.Holder {
         entrants.forEach(WaveEntrant::drop);
         queued.clear();
         asking = null;
+        return membersOf(entrants);
+    }
+
+    private static List<WorkerCall> membersOf(List<WaveEntrant> entrants) {
         return entrants.stream().flatMap(entrant -> entrant.members().stream()).toList();
     }
 
@@ -334,8 +339,7 @@ final class WaveDesk implements WaveExchange.Holder {
     }
 
     private List<WorkerCall> waitingWorkers() {
-        List<WorkerCall> workers = new ArrayList<>();
-        unreserved().forEach(entrant -> workers.addAll(entrant.members()));
+        List<WorkerCall> workers = new ArrayList<>(membersOf(unreserved()));
         byNumber.values().forEach(held -> workers.addAll(held.members));
         return workers;
     }

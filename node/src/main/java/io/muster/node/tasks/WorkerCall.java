@@ -52,8 +52,8 @@ final class WorkerCall {
     /** False for a client of version 6, which cannot read a grant that asks it to announce a task. */
     boolean canAnnounce;
 
-    /** Whether it may be told that {@code finish-all} is there. */
-    boolean canFinishTogether;
+    /** Whether the cluster was at version 7 when it came. */
+    boolean isSinceRaise;
 
     @Nullable
     FinalRead finalRead;

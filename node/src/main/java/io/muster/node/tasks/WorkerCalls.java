@@ -46,6 +46,7 @@ public final class WorkerCalls {
             "applied",
             "settle",
             "is-won",
+            "alive",
             "unwritten",
             "lease-staging",
             "end-staging",
@@ -111,7 +112,7 @@ public final class WorkerCalls {
                     : batchers.nanos() + TimeUnit.MILLISECONDS.toNanos(limit);
             WorkerCall caller = new WorkerCall(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
             caller.canAnnounce = canAnnounce;
-            caller.canFinishTogether = canAnnounce && isRaised.getAsBoolean();
+            caller.isSinceRaise = isRaised.getAsBoolean();
             switch (method) {
                 case "claim" -> {
                     readClaim(caller, arguments, in, countAndJob.count());
@@ -374,7 +375,9 @@ public final class WorkerCalls {
         Claim claim = Claim.read(caller.worker, arguments, count, true);
         TeamTerms team = claim.team();
         if (team != null && !isRaised.getAsBoolean()) {
-            throw new Refusal(Status.FAILED, Versions.needsRaise("a team"));
+            // A worker that has had a task comes from a node that heard of the raise sooner, so it should try again.
+            throw new Refusal(
+                    caller.task == WorkerCall.NO_TASK ? Status.FAILED : Status.NOT_SENT, Versions.needsRaise("a team"));
         }
         int length = in.position() - start;
         if (in.hasMore()) {

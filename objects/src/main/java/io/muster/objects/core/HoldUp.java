@@ -6,7 +6,8 @@ import java.util.Locale;
 public enum HoldUp {
     DEAD("died or went silent"),
     SLOW("was slow, but alive"),
-    LATE("was late, and the task ended before its lease could show whether it was alive"),
+    /** It becomes one of the two above with the first news of its worker. */
+    LATE("was late, and was not heard from again"),
     FAILED("failed at its task");
 
     /** What follows the holder's name in a sentence. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Who came last to one round. It is for monitoring, so it is in no snapshot, and nothing may be decided by it. */
@@ -18,7 +19,10 @@ public final class Latecomers {
     /** The latest holders whose tasks needed another attempt, the latest first. */
     private @Nullable List<HeldUp> heldUp;
 
-    private record HeldUp(String holder, HoldUp how, long until) {}
+    /** What the round's report was given. */
+    private Map<String, String> reported = Map.of();
+
+    private record HeldUp(String holder, long worker, HoldUp how, long until) {}
 
     /** A party, a holder or somebody unnamed has come, as number {@code place} from 1 of those that are expected. */
     public void note(@Nullable Object name, long place, long expected, long now) {
@@ -32,18 +36,41 @@ public final class Latecomers {
     }
 
     /** The same for a task that needed another attempt, with the holder that was the cause. */
-    public void noteHeldUp(String holder, HoldUp how, long place, long expected, long now) {
+    public void noteHeldUp(String holder, long worker, HoldUp how, long place, long expected, long now) {
         note(holder, place, expected, now);
         heldUp = heldUp == null ? new ArrayList<>() : heldUp;
         heldUp.removeIf(held -> held.holder.equals(holder));
-        heldUp.add(0, new HeldUp(holder, how, now));
+        heldUp.add(0, new HeldUp(holder, worker, how, now));
         if (heldUp.size() > KEPT) {
             heldUp.remove(KEPT);
         }
     }
 
+    /** A worker has turned out to be dead or slow. That may come after the round's end, since a duplicate can win sooner. */
+    public void noteNewsOf(long worker, HoldUp how) {
+        for (int i = 0; heldUp != null && i < heldUp.size(); i++) {
+            HeldUp held = heldUp.get(i);
+            if (held.worker == worker && held.how == HoldUp.LATE) {
+                heldUp.set(i, new HeldUp(held.holder, worker, how, held.until));
+                if (reported.containsKey(held.holder)) {
+                    reported.put(held.holder, how.word());
+                }
+            }
+        }
+    }
+
+    public boolean awaitsNews() {
+        return heldUp != null && heldUp.stream().anyMatch(held -> held.how == HoldUp.LATE);
+    }
+
+    /** For the round's report. The map follows later news, and any thread may read it. */
+    public Map<String, String> reportHoldUps() {
+        reported = heldUp == null ? Map.of() : new ConcurrentHashMap<>(holdUps());
+        return reported;
+    }
+
     /** Those holders whose tasks were at least half as late as the last, the latest first. */
-    public Map<String, String> holdUps() {
+    private Map<String, String> holdUps() {
         if (heldUp == null) {
             return Map.of();
         }

@@ -2,6 +2,7 @@ package io.muster.objects.tasks;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
+import io.muster.objects.core.HoldUp;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.tasks.compat.TiedBatches;
 import io.muster.objects.values.CommonResults;
@@ -28,6 +29,7 @@ import java.util.stream.LongStream;
  *   <li>{@code applied BATCH [ERROR]}: whether all are done.
  *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
  *   <li>{@code is-won TASK}: whether an attempt at it has been committed. A full node answers too.
+ *   <li>{@code alive WORKERS}: null. Their attempts have come too late, which tells a run's history that they were only slow.
  *   <li>{@code unwritten}, which reads: null if all are done, or the batches that are committed and not yet applied.
  *   <li>{@code lease-staging BATCH} and {@code end-staging BATCH}: null. In between, {@code settle} keeps the batch.
  * </ul>
@@ -210,6 +212,13 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         arguments.end();
         set.requireLive(set.count);
         return set.schedule == null ? set.isDone() : set.schedule.isWon(task);
+    }
+
+    void alive(Arguments arguments, Invocation call) {
+        long[] workers = arguments.longs("WORKERS");
+        arguments.end();
+        Arrays.stream(workers).forEach(worker -> set.noteNewsOf(worker, HoldUp.SLOW));
+        call.complete(CommonResults.NULL);
     }
 
     byte[] unwritten(Arguments arguments) {

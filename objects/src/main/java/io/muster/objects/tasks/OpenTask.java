@@ -88,9 +88,9 @@ final class OpenTask {
         if (first == null || wasGivenBack || attempts <= 1) {
             latecomers.note(leases.isEmpty() ? null : leases.get(0).holder, place, count, now);
         } else if (errors > 0) {
-            latecomers.noteHeldUp(failedBy, HoldUp.FAILED, place, count, now);
+            latecomers.noteHeldUp(failedBy, first.worker, HoldUp.FAILED, place, count, now);
         } else {
-            latecomers.noteHeldUp(first.holder, first.holdUp(now), place, count, now);
+            latecomers.noteHeldUp(first.holder, first.worker, first.holdUp(now), place, count, now);
         }
     }
 

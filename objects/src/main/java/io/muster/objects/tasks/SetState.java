@@ -5,7 +5,9 @@ import static io.muster.objects.tasks.Schedule.NEVER;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
+import io.muster.objects.core.HoldUp;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Waiters;
 import io.muster.objects.tasks.compat.Format2Set;
@@ -79,6 +81,9 @@ final class SetState {
 
     /** Why failed attempts have stopped it. It keeps its schedule and its decisions, so that it can be reopened. */
     private @Nullable String haltMessage;
+
+    /** For monitoring, while a set that is done awaits news of a late worker. It is in no snapshot. */
+    private @Nullable Latecomers latecomers;
 
     /** The fingerprint that its first worker gave, or 0. */
     private long job;
@@ -225,7 +230,16 @@ final class SetState {
         return TaskCalls.DONE_AND_DELETED.equals(abortMessage);
     }
 
+    void noteNewsOf(long worker, HoldUp how) {
+        Latecomers noted = schedule != null ? schedule.latecomers : latecomers;
+        if (noted != null) {
+            noted.noteNewsOf(worker, how);
+            latecomers = noted.awaitsNews() ? latecomers : null;
+        }
+    }
+
     void end(byte[] result, Context context) {
+        latecomers = schedule != null && isDone() && schedule.latecomers.awaitsNews() ? schedule.latecomers : null;
         schedule = null;
         waves = null;
         haltMessage = null;

@@ -10,6 +10,7 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.HoldUp;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
@@ -61,7 +62,7 @@ public final class TaskSet implements LiveObject {
                             entry("join", GROWS),
                             entry("commit", UPDATES),
                             entry("finish", UPDATES)))
-            .withMethodsSince(7, Map.of("vacate", SHRINKS, "forfeit", SHRINKS, "handover", READS));
+            .withMethodsSince(7, Map.of("vacate", SHRINKS, "forfeit", SHRINKS, "alive", SHRINKS, "handover", READS));
 
     private final SetState set = new SetState();
 
@@ -146,6 +147,7 @@ public final class TaskSet implements LiveObject {
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);
             case "vacate", "forfeit" -> partWithWorker(arguments, call);
+            case "alive" -> new NodeCalls(set).alive(arguments, call);
             case "hold" -> call.complete(CommonResults.of(hold(arguments, call)));
             case "abort" -> {
                 String reason = arguments.hasMore() ? ": " + arguments.text("REASON") : "";
@@ -214,6 +216,7 @@ public final class TaskSet implements LiveObject {
         String holder = arguments.text("HOLDER");
         long millis = arguments.integer("LEASE_MILLIS", 1, Claim.MAX_LEASE_MILLIS);
         arguments.end();
+        set.noteNewsOf(worker, HoldUp.SLOW);
         set.requireLive(set.count);
         Lease lease = new Lease(worker, holder, millis, call.now());
         lease.announced = call.rules().blamesOnlyAnnouncedTasks() ? task : Lease.ANY_TASK;
@@ -226,10 +229,13 @@ public final class TaskSet implements LiveObject {
         boolean isDead = call.method().equals("forfeit");
         Long worker = isDead && !arguments.hasMore() ? null : arguments.integer("WORKER");
         arguments.end();
-        if (worker != null && set.schedule != null && isDead) {
-            set.schedule.forfeit(worker, call.now());
-        } else if (worker != null && set.schedule != null) {
-            set.schedule.vacate(worker, call.now());
+        if (worker != null) {
+            set.noteNewsOf(worker, isDead ? HoldUp.DEAD : HoldUp.SLOW);
+            if (set.schedule != null && isDead) {
+                set.schedule.forfeit(worker, call.now());
+            } else if (set.schedule != null) {
+                set.schedule.vacate(worker, call.now());
+            }
         }
         call.complete(CommonResults.NULL);
     }
@@ -243,6 +249,7 @@ public final class TaskSet implements LiveObject {
         boolean isTraced = fails && call.rules().reopensSets() && arguments.hasMore();
         byte[] traceback = isTraced ? arguments.bytes("TRACEBACK") : new byte[0];
         arguments.end();
+        set.noteNewsOf(worker, HoldUp.SLOW);
         if (call.rules().recordsFailuresWhenFull() && call.freeBytes() < 2L * traceback.length) {
             traceback = new byte[0];
         }

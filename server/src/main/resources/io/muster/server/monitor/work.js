@@ -4,7 +4,7 @@ import { badge, chart, folded, html, name, note, objectName, part, progress, qui
 const SHOWN = 8;
 const LINES = 5;
 const RUN_WIDTH = 340;
-const HOLD_UPS = { dead: "died or went silent", slow: "was slow, but alive", late: "was late", failed: "failed at its task" };
+const HOLD_UPS = { dead: "died or went silent", slow: "was slow, but alive", late: "was late, and was not heard from again", failed: "failed at its task" };
 
 const keyOf = (row) => [row.namespace, row.name];
 const age = (millis) => time(millis == null ? null : Math.floor(millis / 1000) || millis / 1000);

@@ -90,6 +90,6 @@ final class RoundEnds {
                 0,
                 clocks.answerTime(),
                 Map.of(),
-                new SlowRound.Causes(ended.stoodMillis, late.holdUps())));
+                new SlowRound.Causes(ended.stoodMillis, late.reportHoldUps())));
     }
 }

@@ -273,6 +273,7 @@ final class Usages {
         add("applied", "", NONE, s -> after(decided(s), s.id()));
         add("applied", "with an error", MESSAGES, s -> after(s.index == 0 ? decided(s) : 0, s.id(), s.payload()));
         add("settle", "", NONE, s -> after(granted(s), s.id(), -s.id()));
+        add("alive", "", NONE, s -> after(granted(s), (Object) new long[] {s.id()}));
         add("is-won", "", NONE, s -> after(granted(s), s.index));
         add("lease-staging end-staging release vacate forfeit", "", NONE, s -> after(granted(s), s.id()));
         add("renew", "", NONE, s -> after(granted(s), s.id(), s.task()));

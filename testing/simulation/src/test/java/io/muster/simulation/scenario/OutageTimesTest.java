@@ -5,10 +5,13 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
+import io.muster.client.Namespace;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.state.api.SlowRound;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +21,7 @@ import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,9 +31,8 @@ class OutageTimesTest extends Story {
     private static final Offset<Long> NOTICING = Offset.offset(1200L);
 
     private final Muster driver = cluster.connect("driver", null).muster();
-    private final Muster worker = cluster.connect(
-                    "worker", valueOf(driver.namespaces().createAsync("night")))
-            .muster();
+    private final Namespace night = valueOf(driver.namespaces().createAsync("night"));
+    private final Muster worker = cluster.connect("worker", night).muster();
 
     enum Outage {
         FOLLOWERS_FROZEN,
@@ -189,6 +192,33 @@ class OutageTimesTest extends Story {
         finishAs("hare");
 
         assertHeldUp("ghost", "dead");
+    }
+
+    /** At the usual lease, no renewal is due by the time that the duplicate has won. */
+    @ParameterizedTest
+    @CsvSource({"finishes, slow", "finishes in a wave, slow", "goes on working, slow", "dies, dead", "freezes, late"})
+    void aLateWorkerIsToldByWhatItDoesAfterItsDuplicateHasWon(String then, String how) {
+        SimulatedClient tortoise = cluster.connect("tortoise", night).leavingWills();
+        CompletableFuture<Object> body = new CompletableFuture<>();
+        long[] sums = new long[then.endsWith("wave") ? 4096 : 1];
+        Arrays.fill(sums, 1L << 40);
+        tortoise.muster().tasks("round", 2).heldBy("tortoise").runAsync(task -> {
+            task.map("sums").merge("k", sums);
+            return body;
+        });
+        world.runFor(500 * MILLISECOND);
+        long began = millis();
+        finishAs("hare");
+        assertThat(millis() - began).isLessThan(1000);
+        world.runFor(SECOND);
+        switch (then) {
+            case "dies" -> tortoise.kill();
+            case "freezes" -> tortoise.process().pause();
+            case "goes on working" -> {}
+            default -> tortoise.process().after(0, () -> body.complete(true));
+        }
+
+        assertHeldUp("tortoise", how);
     }
 
     private void assertHeldUp(String holder, String how) {

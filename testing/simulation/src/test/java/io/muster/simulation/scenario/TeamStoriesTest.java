@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
 import io.muster.client.Team;
+import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,15 +31,18 @@ class TeamStoriesTest extends TaskStory {
     private final List<Member> members = new ArrayList<>();
     private int parts = 4;
     private int levels = 8;
+    private int maxAttempts = 1;
 
     /** 2,100 make a task's sums large enough for a wave. */
     private int sumLength = 1;
 
     private final class Member {
-        final SimulatedClient client = clientOnlyOf(cluster.machineOf(members.size() % 3));
+        final SimulatedClient client =
+                clientOf(cluster.machineOf(members.size() % 3)).leavingWills();
         final Team<Integer> team;
         int level;
         int loads;
+        int attempts;
         long work = WORK;
         long pause;
         boolean hasEnded;
@@ -53,7 +57,7 @@ class TeamStoriesTest extends TaskStory {
         }
 
         private void runLevel() {
-            client.follow(terms.apply(team.level(level).withMaxAttempts(1))
+            client.follow(terms.apply(team.level(level).withMaxAttempts(maxAttempts))
                             .runThenGetAsync(SUM, "level " + level, this::attempt)
                             .thenAccept(total -> assertThat(team.hasLeft() || ((long[]) total)[0] == (1L << 40) * parts)
                                     .isTrue()))
@@ -67,6 +71,7 @@ class TeamStoriesTest extends TaskStory {
         }
 
         private CompletableFuture<?> attempt(Task task) {
+            attempts++;
             return team.partAsync(task, index -> {
                         loads++;
                         return after(LOAD, index);
@@ -94,6 +99,10 @@ class TeamStoriesTest extends TaskStory {
 
     private int loads() {
         return members.stream().mapToInt(member -> member.loads).sum();
+    }
+
+    private int attempts() {
+        return members.stream().mapToInt(member -> member.attempts).sum();
     }
 
     private void untilLevel(Member member, int level) {
@@ -160,6 +169,52 @@ class TeamStoriesTest extends TaskStory {
         within(LOAD / 4, () -> members.getLast().loads == 1);
         untilEnd();
         assertThat(loads()).isEqualTo(parts + 1);
+    }
+
+    /** One that dies with its task done has lost nothing, so its part is needed only at the next level. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "700, 1", "100, 2100", "700, 2100"})
+    void soDoesThatOfAHolderThatDies(long millisIntoLevel, int length) {
+        sumLength = length;
+        maxAttempts = 2;
+        List<Member> holders = settledTeam(2);
+        Member dying = holders.getLast();
+        holders.forEach(holder -> holder.work = holder == dying ? 2 * WORK : LOAD * 3 / 4);
+        untilLevel(dying, 3);
+        world.runFor(millisIntoLevel * MILLISECOND + WORK);
+        dying.client.kill();
+        if (millisIntoLevel * MILLISECOND > WORK) {
+            untilLevel(holders.getFirst(), 4);
+        }
+        within(LOAD / 4, () -> members.getLast().loads == 1);
+        untilEnd();
+        assertThat(loads()).isEqualTo(parts + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noNodesRestartBeginsATaskTwice(boolean isGraceful) {
+        maxAttempts = 2;
+        List<Member> holders = settledTeam(2);
+        members.forEach(member -> member.terms = Tasks::withoutDuplicates);
+        within(MINUTE, () -> members.stream().anyMatch(member -> member.level == 3));
+        members.forEach(member -> member.work = 20 * MINUTE);
+        world.runFor(SECOND);
+        int begun = attempts();
+        for (Machine machine : List.of(b, a, c)) {
+            if (isGraceful) {
+                machine.stopGracefully();
+            } else {
+                machine.crash();
+            }
+            world.runFor(3 * SECOND);
+            machine.start();
+            untilHealthy();
+        }
+        assertThat(attempts()).isEqualTo(begun);
+
+        holders.getLast().client.kill();
+        within(LOAD / 4, () -> members.getLast().loads == 1);
     }
 
     @Test
