@@ -10,6 +10,7 @@ import pytest
 from conftest import eventually
 
 import muster
+from muster._leases.renewals import Renewals
 from muster._tasks import holdings, unsent
 from muster._tasks.worker import Worker
 
@@ -179,6 +180,24 @@ def test_a_task_may_wait_for_the_writes_of_the_tiny_ones_before_it(client, finis
 
     client.tasks("t", 10, batch=10, overlap=True, lease=1.5).run(add)
     assert client.counter("c").get() == 10
+
+
+def test_tiny_tasks_that_are_sent_behind_a_long_one_log_no_error(run, finishes, monkeypatch, caplog):
+    """Their answer is an array, and NumPy's has no truth value."""
+
+    def renew(*arguments):
+        was_sent = bool(finishes)
+        real(*arguments)
+        if was_sent:
+            has_renewed_since.set()
+
+    has_renewed_since, real = threading.Event(), Renewals._renew
+    monkeypatch.setattr(Renewals, "_renew", renew)
+    with muster.Client(namespace=run, vectors="numpy") as client:
+        client.tasks("t", 3, batch=3, overlap=True, lease=1.5).run(
+            lambda task: task.index == 1 and eventually(has_renewed_since.is_set)
+        )
+    assert not caplog.records
 
 
 def test_a_refused_write_among_tiny_tasks_aborts_their_set(client, finishes):

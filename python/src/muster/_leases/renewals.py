@@ -229,7 +229,7 @@ class Renewals:
                 with self._lock:
                     if holder in self._due:
                         self._due[holder] = due
-            if renewal.value:
+            if renewal.value is True:
                 self._cover.postpone(holder, due)
 
     def _await_due(self) -> list[Holder] | None:
