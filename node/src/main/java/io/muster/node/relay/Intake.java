@@ -110,7 +110,22 @@ final class Intake {
     }
 
     private @Nullable Share shareWithRoom(Session session, int length) {
+        if (mustMakeWay(session, length)) {
+            return relay.shares.of(Share.DEEP).isOpen() ? Share.DEEP : null;
+        }
         return relay.shares.withRoom(session.mayUseReserve(length));
+    }
+
+    private List<Share> sharesFor(Session session, int length) {
+        if (mustMakeWay(session, length)) {
+            return List.of(Share.DEEP);
+        }
+        return session.mayUseReserve(length) ? EITHER_SHARE : List.of(Share.COMMON);
+    }
+
+    /** The other shares hold so many small calls that working them off takes the groups seconds. */
+    private boolean mustMakeWay(Session session, int length) {
+        return session.isDeepCall(length) && budget.company.isThere(relay.home.nowMillis());
     }
 
     private static boolean isLoneCall(ClientRequest request, Predicate<CallView> kind) {
@@ -138,7 +153,7 @@ final class Intake {
     private void takePlaces(ClientRequest request, long order, List<Runnable> waysOut) {
         Session session = request.session;
         long bytes = PendingCall.weightOf(request.length());
-        for (Share share : session.mayUseReserve(request.length()) ? EITHER_SHARE : List.of(Share.COMMON)) {
+        for (Share share : sharesFor(session, request.length())) {
             Credits credits = relay.shares.of(share);
             Runnable granted = () -> {
                 if (!waysOut.isEmpty()) {

@@ -17,6 +17,10 @@ import java.util.concurrent.atomic.LongAdder;
 public final class RelayBudget {
     private static final int WAITING_UNITS = 3;
 
+    /** About a thousand calls. That still makes full batches, and every other run's call waits behind them in the groups. */
+    private static final long DEEP_BYTES = 512 << 10;
+
+    final Company company = new Company();
     final HomeWindow window;
     final Credits bulk;
     final Credits waiting;
@@ -81,7 +85,10 @@ public final class RelayBudget {
 
     synchronized RelayShares addRelay() {
         relays.add(new RelayShares(bulk, waiting));
-        relays.forEach(shares -> shares.setOwnUnit(unitBytes / relays.size()));
+        for (RelayShares shares : relays) {
+            shares.setOwnUnit(unitBytes / relays.size());
+            shares.setDeepLimit(Math.min(unitBytes / 2, DEEP_BYTES) / relays.size());
+        }
         return relays.getLast();
     }
 

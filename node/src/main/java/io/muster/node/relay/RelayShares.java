@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class RelayShares {
     private final Credits reserve = new Credits(0);
     private final Credits common = new Credits(0);
+    private final Credits deep = new Credits(0);
     private final Credits bulk;
     private final Credits waiting;
 
     RelayShares(Credits bulk, Credits waiting) {
         this.bulk = bulk;
         this.waiting = waiting;
+    }
+
+    void setDeepLimit(long bytes) {
+        deep.setLimit(bytes);
     }
 
     void setOwnUnit(long bytes) {
@@ -28,6 +33,7 @@ final class RelayShares {
         return switch (share) {
             case RESERVE -> reserve;
             case COMMON -> common;
+            case DEEP -> deep;
             case BULK -> bulk;
             case WAITING -> waiting;
         };
@@ -65,6 +71,7 @@ final class RelayShares {
         return common.isAbove(Fill.QUARTER)
                 || reserve.isAbove(Fill.HALF)
                 || reserve.hasLine()
+                || deep.isAbove(Fill.QUARTER)
                 || bulk.isAbove(Fill.QUARTER);
     }
 }

@@ -28,6 +28,7 @@ public final class Session implements BulkSender {
 
     private static final int LONG_RESULT_BYTES = 24 << 10;
     private static final int MODEST_CALLS = 1024;
+    private static final int SHALLOW_CALLS = 32;
 
     /** The size of the latest large result since the client last had nothing under way, or 0. */
     int largeResultBytes;
@@ -259,6 +260,10 @@ public final class Session implements BulkSender {
 
     boolean mayUseReserve(int length) {
         return unanswered <= MODEST_CALLS && length < PendingCall.SMALL_BYTES;
+    }
+
+    boolean isDeepCall(int length) {
+        return unanswered > SHALLOW_CALLS && length < PendingCall.SMALL_BYTES && !trusted;
     }
 
     boolean hasRoomFor(int bytes) {

@@ -8,6 +8,8 @@ enum Share {
     /** For small calls of clients that have few under way, whom the greedy must not crowd out. */
     RESERVE,
     COMMON,
+    /** A narrow one, for small calls of clients that have many under way while another namespace is in use. */
+    DEEP,
     BULK,
     WAITING
 }
