@@ -65,7 +65,7 @@ The excess is one death at most, since a lapsed task is then granted alone. No w
 
 ## The stories that pass only on their usual timing
 
-Each ran on 3 to 10 other timings, and copies with longer limits showed what happens instead. None showed a wrong answer. The stories are unchanged.
+Each ran on 3 to 10 other timings, and copies with longer limits showed what happens instead. None showed a wrong answer. All have [since been settled](seven-stories.md).
 
 | Story | Why it fails |
 |---|---|
