@@ -63,4 +63,24 @@ One flight recording of the nodes had 63 samples of Java code in a usual round, 
 Garbage collection added 1.6 ms over three nodes. The two rounds after a checkpoint are about as fast as others. In most runs the first checkpoints that were
 measured were the slowest, by 20 ms or more, and those set the p99. Code that runs in one round of twenty may still be being compiled then, but that was not shown.
 
-The next things to try are to raise a crowd's floors in one step, to store without a record of the call, and to let a relay reuse one digest for all the checks that share its reads.
+## Sharing the check
+
+The design was out of the product for a while, until [seven stories](seven-stories.md) had been settled. Since then, checkpoints that reach a relay together, and have used the same groups,
+share one check and one digest. That was not timed by itself. The same round as above took turns with 0.6.0 again, for 10 s each. The host withheld much of the processors' time
+during all three runs of 0.6.0 and the second of the new build, so only the ratios mean much, and they may flatter the new build.
+
+| | 0.6.0 | One trip, with shared checks |
+|---|---|---|
+| Median round, ms | 122, 97, 72 | 77, 120, 71 |
+| p99, ms | 261, 217, 139 | 131, 216, 127 |
+| **p99 over the median** | 2.14, 2.24, 1.92 | 1.70, 1.80, 1.80 |
+
+So **the aim of 1.4 is still missed**, and sharing gained nothing that these runs can show. A third trip in a round of two costs about 1.4 even with no check, so the aim needs that trip to go.
+These were weighed, and not built:
+
+| Option | Why not yet |
+|---|---|
+| Trust a group's answer for some milliseconds | It could gain the check's quarter of a round at most. But a checkpoint could then cover a call that had already been lost, which the manual rules out. |
+| Store without a record of the call | A store may run twice. But unrecorded calls are let in without room, so it needs a new rule of the log. I guess that it would gain 5%. |
+| Raise a crowd's floors in one step | It had 11 of the 52 samples, or a tenth of such a round. |
+| **Send the checkpoint and the next call as one chain** | The only one that removes the trip. A store that is superseded would have to break the chain, where it now answers false. And a program must not wait for its checkpoint before that call, which the yardstick's does. |

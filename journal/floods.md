@@ -1,0 +1,45 @@
+# One run that floods the cluster
+
+## The problem
+
+While one run flooded the cluster with merges, another's rounds took nearly twice as long, and some took 4 s. The aim was 1.3 times as long, and half a second at worst.
+
+The stalls came with floods of tiny merges, and with the nodes' warning that they were holding calls back. A node lets in up to 96 MiB of small calls, which is a few hundred thousand,
+and its groups work them off in order. So every call of the other run waited for all of them. With 20 calls under way for each flooding client instead of 3,000, the worst round
+fell from about 1,500 ms to 183.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A queue for each namespace at every primary | It would be fair between equals too. But calls travel in batches that mix namespaces, and they also wait in relays and on links. Not built. |
+| Always let in fewer small calls | It would slow a lone run on a long link, or one with thousands of workers behind one connection. Not built. |
+| **A narrow share for deep connections, while another namespace is in use** | Chosen. It keeps the queue in the flood's own clients, and changes no message. |
+
+A connection is deep if it has over 32 calls under way. The share is 512 KiB for each node, and takes only calls under 2 KiB, whose cost is their number. Calls that wait leave it at once, or
+the parties of one barrier would keep out their own last arrival. `FloodStoriesTest` has a story for the limit, one for its absence and one for the waits, and each fails without its part.
+
+## What it gained
+
+Three nodes of 4 cores with heaps of 2 GiB served 375 workers' rounds of 4 KiB, which usually came 40 to 55 times a second. A flood ran for 5 s on 12 other cores. The builds took turns on a machine of their
+own, whose host withheld much time during all of 0.6.0's runs and one of the new build's. A rate leaves out the flood's first two seconds.
+
+| Flood | | 0.6.0 | Now |
+|---|---|---|---|
+| 100 clients, 3,000 merges of 16 bytes each | The other run's rounds a second | 0.9, 1.5, 1.4 | 19, 20, 21 |
+| | Its worst round, ms | 2,034, 884, 986 | 93, 84, 78 |
+| | The flood's calls a second, thousands | 664, 714, 527 | 586, 567, 585 |
+| 100 clients, 32 of 256 KiB each (one run) | Rounds a second; the worst | 21; 108 | 23; 95 |
+| 12 clients, 2 of 16 MiB each (one run) | Rounds a second; the worst | 9; 337 | 9; 255 |
+
+So no round took half a second, but **the aim of 1.3 is missed**: rounds take 2.4 times as long beside tiny merges, about twice beside those of 256 KiB, and five times beside the largest.
+Nothing was changed for the last two. A flood fills the nodes' threads however short its queue is, so the aim needs it to be slowed, or the other run's calls to pass it.
+
+In the same runs, the new build made 399,000 and 400,000 calls a second on one counter, and 392,000 and 408,000 on many, when the host was quiet. The least disturbed run of 0.6.0 made 427,000 and 405,000.
+
+## What is left
+
+- Only a node that has clients of both runs knows of the other. A run with fewer workers than there are nodes is protected in part.
+- After 5 s without a call, a run's first one finds the whole queue again.
+- Thousands of connections with a few calls each are not deep.
+- **A wrong guess:** that the largest merges fill the nodes' piles and so keep small ones waiting. A build that printed each such wait printed none.
