@@ -45,27 +45,44 @@ Two tries at a platform's limit are fair only if one had a whole life. So after 
 
 ## Figures
 
-From `python/bench/executor.py`, on a quiet machine of 32 cores: three nodes on twelve, and the driver and its workers on twenty. Ranges are of three runs, and other figures are single runs.
+From `python/bench/executor.py`, on a quiet machine of 32 cores: three nodes on twelve, and the driver and its workers on twenty. There are 4,000 calls.
+Muster and Ray, which replicates nothing, ran alternately three times in one sitting. The figures of batches on queues are from their own sitting.
 
 | | Workers | Batches on queues | Now | Ray |
 |---|---|---|---|---|
-| Empty calls a second, by `submit` | 8 | 6,880-8,140 | 12,600-16,000 | 3,840 |
-| | 64 | 6,860-9,130 | 12,700 | |
-| | 256 | 3,770-6,960 | 8,880 | |
-| By `map` | 8 | 6,900-8,100 | 11,500-14,800 | |
-| | 64 | 6,130-8,550 | 11,800 | |
-| | 256 | 2,720-8,580 | 11,000 | |
-| Workers that calls of 100 ms keep busy | 256 | 182-190 | 229 | |
-| One call at a time, ms | 8 | 8.4-10.3 | 4.0-4.3 | 3.1 |
-| An argument of 100 MB, launched workers, s | 3 | | 0.82 | |
-| A result of 100 MB | 3 | | 0.70 | |
+| Empty calls a second, by `submit` | 8 | 6,880-8,140 | 11,600-13,700 | 3,180-3,790 |
+| | 64 | 6,860-9,130 | 10,400-12,100 | 4,110-4,590 |
+| | 256 | 3,770-6,960 | 7,030-10,600 | 3,150-3,350 |
+| By `map` | 8 | 6,900-8,100 | 10,600-14,700 | |
+| | 64 | 6,130-8,550 | 10,700-14,100 | |
+| | 256 | 2,720-8,580 | 9,050-12,900 | |
+| Workers that calls of 100 ms keep busy | 256 | 182-190 | 234-237 | 206-215 |
+| One call at a time, ms | 8 | 8.4-10.3 | 3.1-3.8 | 2.9-3.5 |
+| | 64 | | 3.5-4.1 | 3.4-3.8 |
+| | 256 | | 3.8-4.1 | 3.5-4.4 |
+| An argument of 100 MB on launched workers, s | 3 | | 0.71-0.85 | |
+| A result of 100 MB | 3 | | 0.72-0.77 | |
+| A call's delay by a killed worker, idle or busy: the worst of five, s | 8 | | 0.24 | |
+
+One call at a time is level with Ray, and not surely as fast: it won four of the nine pairs, and the medians are 3.8 and 3.5 ms. A counter's `add` took 0.8 to 1.1 ms there, so two commits are about half of it. The rest is three threads that wake, each in Python with cold caches.
+
+| Change by itself, 8 workers | With | Without |
+|---|---|---|
+| The pickle of an unchanged function is used again: empty calls a second (one run without) | 11,600-13,700 | 8,360 |
+| The driver's next `collect` goes after its `put` is answered: one call, ms | 3.26, 3.35 | 3.72, 3.58 |
+| It goes together with the `put`, as in the table above | 3.85, 3.29 | |
+
+The second was kept, though two runs each hardly tell them apart, and the table was not taken again with it. One worker gave 3.3 and 3.7 ms, so handing each call to the worker that finished last would gain nothing.
+
+Opening a run and getting a first result from eight local workers takes 0.31 s with no cached bytecode, so workers are not forked from a template.
 
 ## Wrong guesses
 
 - The sending thread was thought to lose the GIL to a busy loop that would yield every 5 ms. In fact each submission calls `os.getcwd`, which lets go of the GIL and takes it back at once, and that restarts a waiter's timer. This is from reading CPython, and was not traced.
   The submitting thread now waits for the sender once for each `put`.
 - The first version took a call out of the driver's table and decided it in two steps. A `cancel` between them succeeded for a call that had run. Reading the code found that, and a test now holds the gap open.
-- `_run/` was expected to get much shorter. The path of a call did, but limits, duplicates, stand-ins and the handshake with 0.6.0 took the room. Half of the package is pickling and versions of modules, which did not change.
+- An interruption was taken to end its call. A function that caught it and returned `nan` had that stored as its result, which an independent test found. A flag now decides, and not the exception.
+- `_run/` was expected to get much shorter. The path of a call did, but limits, duplicates, stand-ins and the handshake with 0.6.0 took the room, so the package is no shorter.
 
 ## Cases
 

@@ -34,7 +34,6 @@ def count(counter):
 def stick_at_first(how):
     """Returns the number of its attempt, unless that is the first."""
     if (attempt := count(how)) == 1:
-        muster.worker.client().value("pid").set(os.getpid())
         try:
             stick(how)
         finally:
@@ -42,15 +41,28 @@ def stick_at_first(how):
     return attempt
 
 
+def sleep_long():
+    muster.worker.client().value("pid").set(os.getpid())
+    time.sleep(600)
+
+
 def stick(how):
     if how == "sleeping":
-        time.sleep(600)
+        sleep_long()
     elif how == "holding the GIL":
         ctypes.PyDLL(None).system(b"sleep 600")
+    elif how == "swallowing":
+        with contextlib.suppress(BaseException):
+            sleep_long()
+    elif how == "wrapping":
+        try:
+            sleep_long()
+        except BaseException as error:
+            raise ValueError("the fit has failed") from error
     elif how == "deaf":
         while True:
             with contextlib.suppress(BaseException):
-                time.sleep(600)
+                sleep_long()
 
 
 @contextlib.contextmanager
@@ -64,7 +76,7 @@ def own_worker(night, *before):
             worker.kill()
 
 
-@pytest.mark.parametrize("how", ["sleeping", "holding the GIL", "deaf"])
+@pytest.mark.parametrize("how", ["sleeping", "wrapping", "holding the GIL", "deaf"])
 def test_a_call_past_its_limit_fails_once_and_frees_its_worker(name, how):
     with muster.Run(name, workers=1, call_limit=1) as night:
         with pytest.raises(TimeoutError, match="call_limit of 1 s"):
@@ -101,7 +113,7 @@ def test_bad_settings_are_refused(settings):
         muster.Run("never opened", 0, **settings)
 
 
-@pytest.mark.parametrize("how", ["sleeping", "deaf"])
+@pytest.mark.parametrize("how", ["sleeping", "swallowing", "wrapping", "deaf"])
 def test_on_sigterm_a_worker_hands_its_call_back_and_takes_no_other(name, how):
     with muster.Run(name, workers=0) as night, own_worker(night) as first:
         futures = [night.executor.submit(stick_at_first, how), night.executor.submit(count, "next")]
@@ -109,7 +121,7 @@ def test_on_sigterm_a_worker_hands_its_call_back_and_takes_no_other(name, how):
         first.terminate()
         assert first.wait(60) == 0
         assert (night.client.counter("next").get(), futures[0].cancel()) == (0, False)
-        if how == "sleeping":
+        if how != "deaf":
             assert night._board.line.status()["waiting"] == 2
         with own_worker(night):
             assert [future.result(60) for future in futures] == [2, 1]

@@ -46,7 +46,6 @@ class Dispatch:
         self._give_up = give_up
         self._has_work = threading.Condition(ledger.lock)
         self._has_sent = threading.Condition(ledger.lock)
-        self._has_numbered = threading.Condition(ledger.lock)
         self._backlog: deque[Call] = deque()
         #: By their numbers, the calls that have no outcome yet.
         self.sent: dict[int, Call] = {}
@@ -110,7 +109,7 @@ class Dispatch:
     def await_sent(self, seconds: float) -> None:
         with self._ledger.lock:
             if not self.sent:
-                self._has_numbered.wait(seconds)
+                self._has_sent.wait(seconds)
 
     def retire(self, calls: list[Call]) -> None:
         with self._ledger.lock:
@@ -248,7 +247,6 @@ class Dispatch:
                 if call.sizes:
                     words.append(True)
                 words.append(call.order())
-            self._has_numbered.notify()
         return first_number, words
 
     def _free_soon(self, call: Call) -> None:

@@ -70,7 +70,10 @@ class Shift:
                 order = self._read(self._orders[self.begun]) if self.begun < self._end else None
                 if order is None or not self._begin_next():
                     break
-                self._note(self._make(order))
+                made = self._make(order)
+                if self._worker.is_dismissed:  # The call has caught its interruption, so its outcome means nothing.
+                    raise RunCancelled
+                self._note(made)
         finally:
             with self._lock:
                 self.is_over = True
@@ -178,13 +181,20 @@ class Shift:
                 result = function(*arguments, **keywords)
             finally:
                 self.is_in_function = False
-        except CallUnwanted as interruption:
-            self._worker.has_made_way = self._worker.is_replaceable  # The call may have left anything half done.
-            raise overdue_error(limit).with_traceback(interruption.__traceback__) from None
+        except BaseException as error:
+            if isinstance(error, (KeyboardInterrupt, RunCancelled)) or not self._is_too_late(deadline):
+                raise
+            raise overdue_error(limit).with_traceback(error.__traceback__) from None
         finally:
             self.deadline = math.inf
             if ends_process:
                 faulthandler.cancel_dump_traceback_later()
-        if time.monotonic() > deadline:
+        if self._is_too_late(deadline):
             raise overdue_error(limit)
         return result
+
+    def _is_too_late(self, deadline: float) -> bool:
+        """An interrupted call may have returned or raised anything, and may have left anything half done."""
+        was_interrupted = self.unwanted == self.current
+        self._worker.has_made_way |= was_interrupted and self._worker.is_replaceable
+        return was_interrupted or time.monotonic() > deadline

@@ -31,7 +31,7 @@ class WorkerState:
         #: Whether someone would start another in its place. A driver replaces only the workers that it has started.
         self.is_replaceable = self.only_driver is not None
         self.has_made_way = False
-        #: Whether its run or its driver has ended, so that the next signal is to interrupt it.
+        #: Whether it is to leave at once, since its run or its driver has ended, or it has had SIGTERM.
         self.is_dismissed = False
 
     def seconds_left(self) -> float:

@@ -58,6 +58,8 @@ def _leave_on_sigterm() -> None:
     os.set_blocking(telling, False)
 
     def interrupt(*_: object) -> None:
+        for worker in busy:
+            worker.is_dismissed = True
         signal.signal(signal.SIGTERM, lambda *_: None)
         raise RunCancelled
 
