@@ -158,7 +158,7 @@ def client(run):
 def s3_environment(tmp_path_factory):
     if "CI" not in os.environ and (lacks("s3fs") or not shutil.which("weed")):
         pytest.skip("needs s3fs and SeaweedFS")
-    with s3_server(tmp_path_factory.mktemp("s3"), free_ports(8)) as environment:
+    with s3_server(tmp_path_factory.mktemp("s3")) as environment:
         yield environment
 
 
