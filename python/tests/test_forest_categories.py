@@ -87,6 +87,63 @@ def test_no_value_gives_a_label_away(values, classes):
     assert model.oob_score_ < 1 / classes + 0.025
 
 
+def test_nor_does_the_id_of_a_race_with_one_winner():
+    X = pandas.DataFrame({"race": (numpy.arange(6000) // 2).astype(str)})
+    model = RandomForestClassifier(40, oob_score=True, growth="levels", random_state=0)
+    assert model.fit(X, numpy.arange(6000) % 2).oob_score_ < 0.525
+
+
+def effects_of_values(seed):
+    random = numpy.random.default_rng(seed)
+    X = pandas.DataFrame({"value": random.integers(500, size=10_000), "x": random.normal(size=10_000)})
+    return X.astype({"value": str}), numpy.random.default_rng(9).normal(size=500)[X.value], random
+
+
+def test_a_heavy_row_does_not_decide_its_values_place():
+    (X, effects, random), (new, truth, _) = effects_of_values(0), effects_of_values(1)
+    y, weights = effects + random.normal(size=len(X)), random.lognormal(0, 2.5, len(X))
+    model = RandomForestRegressor(10, max_depth=4, growth="levels", random_state=0)
+    assert model.fit(X, y, weights, features=["value"]).score(new, truth) > 0.85
+
+
+def test_classes_that_are_grades_order_the_values_on_a_line():
+    (X, y), (new, truth) = (
+        (own, numpy.digitize(effects + own.x, [-1.5, -0.7, 0, 0.7, 1.5]))
+        for own, effects, _ in map(effects_of_values, (0, 1))
+    )
+    assert RandomForestClassifier(25, growth="levels", random_state=0).fit(X, y).score(new, truth) > 0.7
+
+
+def test_a_rare_class_has_a_say_in_the_order():
+    def table(seed):
+        X, effects, random = effects_of_values(seed)
+        y = (random.random(len(X)) < 1 / (1 + numpy.exp(-2 * effects))).astype(int)
+        y[(X.value.astype(int) % 15 == 0) & (random.random(len(X)) < 0.3)] = 2
+        return X, y
+
+    model = RandomForestClassifier(25, class_weight="balanced", min_samples_leaf=20, growth="levels", random_state=0)
+    new, truth = table(1)
+    assert (model.fit(*table(0)).predict(new)[truth == 2] == 2).mean() > 0.85
+
+
+@pytest.mark.parametrize("odd", ["NA", "NULL", "N/A", "NaN", "\\N", " x", "x  "])
+def test_a_model_from_a_csv_file_predicts_that_file_however_it_is_read(tmp_path, odd):
+    (path := tmp_path / "0.csv").write_text("kind,y\n" + f"{odd},3\n a,0\nb ,1\n" * 20 + "c,7\nd,7\n")
+    model = RandomForestRegressor(1, bootstrap=False).fit(path, "y")
+    for frame in pandas.read_csv(path), polars.read_csv(path):
+        for predicting in model, model.to_sklearn():
+            assert predicting.predict(frame)[:3].tolist() == [3, 0, 1]
+
+
+@pytest.mark.parametrize(
+    ("prices", "texts"), [(numpy.arange(300) / 7, ["0", "0.0"]), (numpy.arange(300), [None, None])]
+)
+def test_one_file_that_has_numbers_as_text_makes_no_category_of_them(tmp_path, prices, texts):
+    pandas.DataFrame({"price": pandas.array(texts, "string"), "y": 0}).to_parquet(tmp_path / "0")
+    (table := pandas.DataFrame({"price": prices, "y": range(300)})).to_parquet(tmp_path / "1")
+    assert RandomForestRegressor(1, bootstrap=False).fit(tmp_path, "y").score(table, table.y) == 1
+
+
 @pytest.mark.parametrize("period", [2, 5, 10, 200])
 def test_a_lone_category_is_learnt_however_its_values_alternate(growth, period):
     X, y = pandas.DataFrame({"c": (numpy.arange(4000) % period).astype(str)}), numpy.arange(4000) % period % 2

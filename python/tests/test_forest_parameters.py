@@ -152,3 +152,19 @@ def test_workers_heed_them_all(cluster, tmp_path, growth):
 def test_a_bad_parameter_is_named(model, cause):
     with pytest.raises(ValueError, match=cause):
         model.fit([[0], [1]], [0, 1])
+
+
+def test_a_small_sample_is_drawn_by_weight(growth):
+    X = numpy.random.default_rng(0).normal(size=(40_000, 2))
+    model = RandomForestClassifier(20, max_depth=1, class_weight="balanced", max_samples=0.02, oob_score=True)
+    model.set_params(growth=growth, random_state=0).fit(X, y := X[:, 0] > 2.5)
+    roots = numpy.array([[own.tree_.weighted_n_node_samples[0], own.tree_.value[0, 0, 1]] for own in model.estimators_])
+    assert roots.mean(axis=0) == pytest.approx([800, 0.5], rel=0.05)
+    assert roots[:, 1].std() < 0.04  # With five rows of the rare class it would be 0.11.
+    assert y.sum() < 300
+
+
+def test_a_class_weight_that_is_whole_repeats_no_row(growth):
+    X = numpy.random.default_rng(0).normal(size=(2000, 2))
+    model = RandomForestClassifier(30, class_weight={False: 1, True: 15}, oob_score=True, growth=growth, random_state=0)
+    assert not numpy.isnan(model.fit(X, X[:, 0] > 1).oob_decision_function_).any()

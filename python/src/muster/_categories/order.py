@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -18,7 +19,10 @@ _ERRORS_TO_A_STEP = 3
 _STEPS, _FEWEST_STEPS = 60, 2
 #: How many rows' worth of the table's mean a value's mean is mixed with.
 _LEAST_SHRINKAGE, _MOST_SHRINKAGE = 0.01, 1000.0
+_DEVIATIONS = 4
 _CELLS_AT_ONCE = 1 << 20
+#: So many classes may lie on a line, as grades do.
+_MOST_CLASSES_IN_LINE = 64
 
 
 class Order(NamedTuple):
@@ -32,10 +36,10 @@ class Order(NamedTuple):
         effects = _Effects(sums, scale, slots)
         if numpy.count_nonzero(effects.rows.sum(axis=1)) < 2:
             return Order(vocabulary, numpy.zeros((slots, FOLDS + 1), numpy.uint8))
-        sides, sizes = map(numpy.concatenate, zip(*effects.blocks()))
-        steps = _STEPS if scale.classes <= 2 else max(_FEWEST_STEPS, _STEPS // scale.classes)
-        edges = _edges(sizes[:, :FOLDS].ravel(), effects.rows.ravel(), steps)
-        keys = (sides * (len(edges) + 1) + edges.searchsorted(sizes)) * (_COMMON_VALUES + 2)
+        keys = _keys(effects, None)
+        if 2 < scale.classes <= _MOST_CLASSES_IN_LINE:
+            keys = max(keys, _keys(effects, effects.main_direction()), key=effects.told_by)
+        keys *= _COMMON_VALUES + 2
         common, rows = keys[: _COMMON_VALUES + 1], effects.rows[: _COMMON_VALUES + 1]
         common += numpy.arange(1, len(common) + 1)[:, None]
         # A new row goes where most of its value's training rows went.
@@ -60,12 +64,19 @@ class _Effects:
         self.rows = numpy.bincount(self._cells, weights, slots * FOLDS).reshape(slots, FOLDS)
         self._means = numpy.bincount(self._channel, self._amounts, self._channels) / scale.rows
         variances = ((self._means if scale.classes else sums.squares / total) - self._means**2).clip(min=1e-300)
-        within, self._shrinkage = self._spread(variances.sum(), scale.rows)
+        within, between, is_too_even = self._spread(variances.sum(), scale.rows)
+        self._shrinkage = max(_LEAST_SHRINKAGE, within / max(between, within / _MOST_SHRINKAGE))
+        #: As with races that have one winner each. The other folds' mean would then tell a row's own label.
+        self._are_too_alike = is_too_even
+        self.classes, self._deviations_of_classes = scale.classes, numpy.sqrt(variances)
         self._least_step = numpy.sqrt(variances) / _STEPS
         self._within = within * (variances / variances.sum())
 
-    def blocks(self) -> Iterator[tuple[Array, Array]]:
-        """By slot and left-out fold, and last with none left out: the class most above its share, and by how much."""
+    def blocks(self, direction: Array | None) -> Iterator[tuple[Array, Array]]:
+        """By slot and left-out fold, and last with none left out: the class most above its share, and by how much.
+
+        With a direction, or with few classes, there is only how far the value lies along one line.
+        """
         for first, rows, deviations in self._deviations():
             all_rows, whole = rows.sum(axis=1, keepdims=True), deviations.sum(axis=1, keepdims=True)
             others = numpy.append(all_rows - rows, all_rows, axis=1) + self._shrinkage
@@ -74,11 +85,34 @@ class _Effects:
             errors = numpy.sqrt(all_rows[common] * self._within) / (all_rows[common] + self._shrinkage)
             step = numpy.maximum(_ERRORS_TO_A_STEP * errors, self._least_step)[:, None]
             effects[common] = (effects[common] / step).round() * step
+            effects[common.stop :] *= not self._are_too_alike
             if self._channels <= 2:
                 yield numpy.zeros(others.shape, numpy.int64), effects[..., -1]
+            elif direction is not None:
+                yield numpy.zeros(others.shape, numpy.int64), (effects * direction).sum(axis=2)
             else:
+                effects /= self._deviations_of_classes  # Or a rare class would never be the furthest.
                 sizes = effects.max(axis=2)
                 yield (effects.argmax(axis=2) + 1) * (sizes > 0), sizes
+
+    def main_direction(self) -> Array:
+        """The mixture of classes in which the values differ most. It is rounded, so that machines agree on it."""
+        products = numpy.zeros((self._channels, self._channels))
+        for _, rows, deviations in self._deviations():
+            own = deviations.sum(axis=1) / numpy.sqrt(rows.sum(axis=1) + self._shrinkage)[:, None]
+            products += own.T @ own
+        scales = self._deviations_of_classes * (self._means > 0) + (self._means == 0)
+        direction = numpy.linalg.eigh(products / scales / scales[:, None])[1][:, -1].round(3)
+        signed: Array = direction * numpy.sign(direction[numpy.flatnonzero(direction)[0]]) / scales
+        return signed
+
+    def told_by(self, keys: Array) -> float:
+        """How much the training rows' keys tell of their classes, beyond chance. Each class has the same say."""
+        count, cells = int(keys.max()) + 1, keys[:, :FOLDS].ravel()[self._cells]
+        found = numpy.bincount(cells * self._channels + self._channel, self._amounts, count * self._channels)
+        expected = found.reshape(count, -1).sum(axis=1, keepdims=True) * self._means
+        is_possible = expected.ravel() > 0
+        return float(((found - expected.ravel())[is_possible] ** 2 / expected.ravel()[is_possible] - 1).sum())
 
     def _deviations(self) -> Iterator[tuple[int, Array, Array]]:
         """For some slots at a time, since many classes would not fit in memory."""
@@ -90,14 +124,23 @@ class _Effects:
             deviations[self._cells[own] - first * FOLDS, self._channel[own]] += self._amounts[own]
             yield first, rows, deviations.reshape(len(rows), FOLDS, -1)
 
-    def _spread(self, variance: float, rows: int) -> tuple[float, float]:
-        """The variance within a value, and its ratio to that between values, by a one-way analysis of variance."""
+    def _spread(self, variance: float, rows: int) -> tuple[float, float, bool]:
+        """The variance within a value and between values, and whether their means differ less than chance allows."""
         counts = self.rows.sum(axis=1)
         squares = numpy.concatenate([(own.sum(axis=1) ** 2).sum(axis=1) for _, _, own in self._deviations()])
         groups, explained = numpy.count_nonzero(counts), (squares[counts > 0] / counts[counts > 0]).sum()
         within = max(variance * rows - explained, 1e-12 * variance * rows) / max(1, rows - groups)
         between = (explained - (groups - 1) * within) / max(1e-9, rows - (counts**2).sum() / rows)
-        return within, max(_LEAST_SHRINKAGE, within / max(between, within / _MOST_SHRINKAGE))
+        return within, between, explained < (groups - 1 - _DEVIATIONS * math.sqrt(2 * groups)) * within
+
+
+def _keys(effects: _Effects, direction: Array | None) -> Array:
+    sides, sizes = map(numpy.concatenate, zip(*effects.blocks(direction)))
+    has_sides = effects.classes > 2 and direction is None
+    steps = max(_FEWEST_STEPS, _STEPS // effects.classes) if has_sides else _STEPS
+    edges = _edges(sizes[:, :FOLDS].ravel(), effects.rows.ravel(), steps)
+    keys: Array = sides * (len(edges) + 1) + edges.searchsorted(sizes)
+    return keys
 
 
 def _edges(sizes: Array, weights: Array, steps: int) -> Array:

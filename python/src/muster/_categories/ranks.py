@@ -12,6 +12,10 @@ from .._lake.arrays import Array
 from .order import Order
 from .texts import GAPS, Texts
 
+#: Values in a CSV file that pandas reads as gaps, and gaps in one that other readers take for values.
+_READ_AS_GAPS = "NA", "N/A", "n/a", "NULL", "null", "NaN"
+_GAPS_IN_CSV = "", "\\N", "#N/A", "#NA", "#NULL!", "#DIV/0!", "#VALUE!", "#REF!", "#NUM!", "#NAME?"
+
 
 class Ranks(NamedTuple):
     by_value: dict[str, int]
@@ -24,7 +28,8 @@ class Ranks(NamedTuple):
         by_value = dict(zip(_listed(values), ranks))
         for whole in _listed(values.filter(pyarrow.compute.match_substring_regex(values, r"^-?[0-9]+(\.0)?$"))):
             by_value.setdefault(whole[:-2] if whole.endswith(".0") else f"{whole}.0", by_value[whole])
-        by_value.update(dict.fromkeys(GAPS, by_value.get(GAPS[0], of_others)))
+        of_gaps = next((by_value[text] for text in (GAPS[0], *_READ_AS_GAPS) if text in by_value), of_others)
+        by_value = {**dict.fromkeys(_GAPS_IN_CSV, of_gaps), **by_value, **dict.fromkeys(GAPS, of_gaps)}
         return Ranks(by_value, of_others)
 
     def of_rows(self, texts: Texts) -> Array:

@@ -15,6 +15,8 @@ from .._run.threads import map_on_threads
 
 #: How `str` spells gaps. A plain pipeline cannot tell these texts from gaps, so nobody does. The first stands for all.
 GAPS = "None", "nan", "<NA>"
+#: One reader of a CSV file keeps these around a cell, and another drops them.
+PADDING = " \t"
 _MOST_THREADS = 8
 
 T = TypeVar("T")
@@ -34,6 +36,7 @@ class Texts(NamedTuple):
     @staticmethod
     def of(values: Any, which: Array) -> Texts:
         """Here -1 stands for a gap."""
+        values = pyarrow.compute.utf8_trim(values, PADDING)
         lengths, places = as_array(pyarrow.compute.binary_length(values), numpy.int64), numpy.arange(len(values) + 1)
         short = numpy.flatnonzero(lengths <= max(map(len, GAPS)))
         places[short[as_array(pyarrow.compute.is_in(taken(values, short), as_texts(GAPS)), bool)]] = len(values)

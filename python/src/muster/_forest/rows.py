@@ -55,6 +55,7 @@ class Lots(NamedTuple):
     tickets: Array
     copies: Array
     #: That a tree considers the row at all. A deep tree would give a light row a leaf as readily as a heavy one.
+    #: A tree that draws only a share of the rows multiplies that by this, which is then above 1 for a heavy row.
     chances: Array | None
     #: How often it draws a copy, on average.
     share: float = 1.0
@@ -69,7 +70,8 @@ class Lots(NamedTuple):
         copies, least_weight = rows.copies(recipe.most_copies), recipe.least_weight
         if rows.weights is None or not least_weight:
             return Lots(tickets, copies, None, recipe.sample_share)
-        chances = numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1)
+        chances = numpy.minimum(rows.weights / numpy.maximum(copies, 1) / least_weight, 1 / recipe.sample_share)
+        chances[copies == 0] = 1
         return Lots(tickets, copies, chances, recipe.sample_share)
 
     @staticmethod
@@ -99,10 +101,12 @@ class Lots(NamedTuple):
         for first in range(0, len(drawn), _ROWS_IN_CACHE):
             own = slice(first, first + _ROWS_IN_CACHE)
             tickets, copies = self.tickets[own] + salt, self.copies[own]
+            chances = None if self.chances is None else self.chances[own]
+            means = self.share if chances is None or self.share == 1 else self.share * chances
             for copy in range(copies.max()):
-                drawn[own] += _poisson(scramble(tickets + numpy.uint64(copy)), self.share) * (copies > copy)
-            if self.chances is not None:
-                drawn[own] *= (scramble(~tickets) >> 11) < self.chances[own] * 2.0**53
+                drawn[own] += _poisson(scramble(tickets + numpy.uint64(copy)), means) * (copies > copy)
+            if chances is not None and self.share == 1:
+                drawn[own] *= (scramble(~tickets) >> 11) < chances * 2.0**53
         return drawn
 
     def weight_of_a_copy(self, weights: Array | None) -> Array:
@@ -110,14 +114,16 @@ class Lots(NamedTuple):
         return shares if self.chances is None else shares / self.chances
 
 
-def _poisson(lots: Array, mean: float) -> Array:
-    if mean == 1:
+def _poisson(lots: Array, means: float | Array) -> Array:
+    if not isinstance(means, numpy.ndarray) and means == 1:
         return _POISSON.take((lots >> 52).view(numpy.int64))
-    # A table would be too coarse for a small sample of many rows.
-    bounds = numpy.cumsum([math.exp(-mean) * mean**k / math.factorial(k) for k in range(MOST_DRAWS)]) * 2.0**53
-    lots, draws = (lots >> 11).view(numpy.int64), numpy.zeros(len(lots), numpy.uint8)
-    drawn = numpy.flatnonzero(lots >= int(bounds[0]))
-    draws[drawn] = bounds.astype(numpy.int64).searchsorted(lots[drawn], "right")
+    # A table would be too coarse for a small sample of many rows. Plain arithmetic is the same on every machine.
+    shares, draws = (lots >> 11).view(numpy.int64) * 2.0**-53, numpy.zeros(len(lots), numpy.uint8)
+    rows = numpy.flatnonzero(shares < means)  # No other can be drawn.
+    own = means[rows] if isinstance(means, numpy.ndarray) else numpy.array([means])
+    terms = numpy.cumprod([own / k for k in range(1, 2 * MOST_DRAWS)], axis=0)
+    tails = terms[::-1].cumsum(axis=0)[::-1]
+    draws[rows] = (shares[rows] * (1 + tails[0]) < tails[:MOST_DRAWS]).sum(axis=0)
     return draws
 
 

@@ -70,8 +70,10 @@ class Summary(NamedTuple):
     def most_copies(self) -> int:
         return MOST_COPIES if self.has_counts and self.total_weight > self.weighted_count else 1
 
-    def usual_weight(self) -> float:
-        return 1.0 if self.has_counts else power_of_two_above(self.total_weight / self.weighted_count) / 2
+    def usual_weight(self, sample_share: float) -> float:
+        """A tree that draws a share of the rows draws them by their weights over this, so it must then be the mean."""
+        mean = self.total_weight / self.weighted_count
+        return 1.0 if self.has_counts else mean if sample_share < 1 else power_of_two_above(mean) / 2
 
     def rounded(self) -> Summary:
         """The total weight's last bits depend on how the rows are cut, and would choose a scale at a power of two."""

@@ -17,7 +17,7 @@ from .staff import Desk
 #: Of a worker's memory.
 _TABLE_SHARE = 3 / 4
 #: Beside its bins, a row has its ticket and amounts, and its share of a growing tree and of the loop's room.
-_OTHER_BYTES_OF_A_ROW = 160
+_OTHER_BYTES_OF_A_ROW = 200
 #: The bins of a node's rows that are read in one go, if the tree has drawn fewer rows than this.
 _FEWEST_GATHERED = 1 << 16
 #: Without the copy, each reading costs the same however few columns it takes.

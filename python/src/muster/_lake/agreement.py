@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy
+import pyarrow
 
 from . import written
 from .arrays import Array
@@ -149,7 +150,21 @@ def _kinds_of(table: Table, looks: list[_Look], folders: Sequence[dict[str, str]
         if cells or any(column.null_count < len(column) for column in columns):
             kind = written.kind_of(cells)
             declared[name].add("text" if kind == "time" and name not in held else kind)
+    mixed = {name for name, kinds in declared.items() if {"number", "text"} <= kinds}
+    for name in mixed:
+        if _holds_numbers(name, looks, has_undeclared=bool(undeclared[name])):
+            declared[name].remove("text")
     return {name: _prevailing(kinds) for name, kinds in declared.items()}
+
+
+def _holds_numbers(name: str, looks: list[_Look], has_undeclared: bool) -> bool:
+    """Of a column that only some files call text. Whole numbers may be codes, but floats would lose their order."""
+    files = [own for _, own in looks if isinstance(own, ParquetFile) and name in own.names and own.has_values(name)]
+    if any(name in own.coded_columns() for own in files):
+        return False
+    fields = [own.schema.field(name) for own in files]
+    has_floats = any(pyarrow.types.is_floating(field.type) for field in fields)
+    return has_floats or (bool(fields) and not has_undeclared and "text" not in map(kind_of, fields))
 
 
 def _prevailing(kinds: set[str]) -> str | None:

@@ -26,6 +26,13 @@ class ParquetFile:
         dictionaries = (field for field in fields if pyarrow.types.is_dictionary(field.type))
         return [field.name for field in dictionaries if pyarrow.types.is_integer(field.type.value_type)]
 
+    def has_values(self, name: str) -> bool:
+        """Unless its statistics say that all its cells are null."""
+        groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
+        chunks = (group.column(k) for group in groups for k in range(group.num_columns))
+        own = (chunk for chunk in chunks if chunk.path_in_schema == name)
+        return any(not chunk.statistics or chunk.statistics.null_count != chunk.num_values for chunk in own)
+
     def spelling_of(self, name: str) -> str:
         return name
 

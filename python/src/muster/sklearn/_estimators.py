@@ -266,7 +266,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             max(2, of_rows(self.min_samples_split)),
             of_rows(self.min_samples_leaf),
             self.max_bins,
-            summary.usual_weight() if self.bootstrap else 0.0,
+            summary.usual_weight(self._sample_share(summary)) if self.bootstrap else 0.0,
             summary.most_copies,
             self._sample_share(summary),
             self.criterion in ("entropy", "log_loss"),

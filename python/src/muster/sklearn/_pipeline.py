@@ -13,6 +13,7 @@ from sklearn.preprocessing import FunctionTransformer, TargetEncoder
 from sklearn.utils import check_array
 
 from .._categories.ranks import Ranks
+from .._categories.texts import PADDING
 
 
 def pipeline_of(forest: Any, features: Sequence[str], categories: dict[int, Ranks]) -> Any:
@@ -35,4 +36,5 @@ def _for_texts(category: Ranks) -> list[Any]:
     encoder = TargetEncoder(target_type="continuous", smooth=0.0).fit(values[:, None], ranks)
     encoder.target_mean_ = float(category.of_others)
     as_objects = FunctionTransformer(numpy.asarray, kw_args={"dtype": object})
-    return [as_objects, FunctionTransformer(methodcaller("astype", str)), encoder]
+    trimmed = FunctionTransformer(numpy.char.strip, kw_args={"chars": PADDING})
+    return [as_objects, FunctionTransformer(methodcaller("astype", str)), trimmed, encoder]

@@ -102,9 +102,11 @@ class Training(ExitStack):
         """After `rank`, since a rare class's heavy rows would make a value's mean seem surer than it is."""
         if (held := self._held) is not None:
             totals = partial(numpy.bincount, held.targets, held.weights, len(classes))
-            return self.hold(held.weighed(factors_for(class_weight, classes, totals)))
-        self._census.weigh(factors_for(class_weight, classes, self._census.class_totals))
-        self._summary = self._census.summary
+            summary = self.hold(held.weighed(factors_for(class_weight, classes, totals)))
+        else:
+            self._census.weigh(factors_for(class_weight, classes, self._census.class_totals))
+            summary = self._census.summary
+        self._summary = summary._replace(has_counts=False)  # A class's weight repeats no row, even if it is whole.
         return self._summary
 
     def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
