@@ -144,6 +144,20 @@ def test_one_file_that_has_numbers_as_text_makes_no_category_of_them(tmp_path, p
     assert RandomForestRegressor(1, bootstrap=False).fit(tmp_path, "y").score(table, table.y) == 1
 
 
+def test_measurements_that_one_word_has_turned_into_text_are_refused():
+    with pytest.raises(ValueError, match="'width' is text, but nearly all its cells are different numbers"):
+        RandomForestRegressor(1).fit(pandas.DataFrame({"width": [*(numpy.arange(299) + 0.5), "broken"]}), range(300))
+
+
+def test_codes_keep_their_ranks_if_they_lose_leading_zeros_or_become_floats():
+    codes = [12, 2**60 + 1000, 2**61, 7]
+    X = pandas.DataFrame({"code": [f"{code:05}" for code in codes] * 10})
+    model = RandomForestRegressor(1, bootstrap=False).fit(X, [0, 3, 1, 2] * 10)
+    for column in codes, pandas.Categorical([*codes, None]):
+        for predicting in model, model.to_sklearn():
+            assert predicting.predict(pandas.DataFrame({"code": column}))[:4].tolist() == [0, 3, 1, 2]
+
+
 @pytest.mark.parametrize("period", [2, 5, 10, 200])
 def test_a_lone_category_is_learnt_however_its_values_alternate(growth, period):
     X, y = pandas.DataFrame({"c": (numpy.arange(4000) % period).astype(str)}), numpy.arange(4000) % period % 2

@@ -3,6 +3,7 @@
 import os
 import pickle
 import re
+import threading
 import uuid
 
 import fsspec
@@ -166,6 +167,15 @@ def test_the_next_driver_grows_new_trees_if_a_file_has_other_contents_with_the_s
             with pytest.raises(IsADirectoryError):
                 predicted(night, [3, 4])
         assert predicted(night, [5, 6]) == [5, 6]
+
+
+@pytest.mark.parametrize("growth", ["auto", "levels"])
+def test_the_driver_loads_no_loop_beside_its_own_work(run, lake, monkeypatch, growth):
+    """Numba's compiler would swallow the fit's warnings."""
+    threads = counted(monkeypatch, _training, "load_survey_loops", threading.current_thread)
+    with on_threads() as night:
+        RandomForestRegressor(1, max_depth=1, growth=growth, run=night).fit(lake, "y")
+    assert list(threads) == [threading.current_thread()] * (growth == "levels")
 
 
 def test_a_file_that_changes_between_two_readings_fails_the_fit(lake, monkeypatch):

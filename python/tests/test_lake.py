@@ -193,6 +193,11 @@ def test_a_bad_choice_of_columns_is_refused_at_once(tmp_path, settings, cause):
         opened(tmp_path, **settings)
 
 
+def test_overlapping_sources_give_a_file_once(tmp_path):
+    TABLE.to_parquet(tmp_path / "0.pq")
+    assert read([tmp_path, tmp_path / "0.pq", tmp_path / "*.pq"]) == WHOLE
+
+
 def test_a_column_gets_its_kind_from_the_files_that_have_values(tmp_path):
     for number in range(40):
         town = {16: ["Ayr"], 17: [7]}.get(number, [None])

@@ -103,7 +103,7 @@ class _Effects:
             products += own.T @ own
         scales = self._deviations_of_classes * (self._means > 0) + (self._means == 0)
         direction = numpy.linalg.eigh(products / scales / scales[:, None])[1][:, -1].round(3)
-        signed: Array = direction * numpy.sign(direction[numpy.flatnonzero(direction)[0]]) / scales
+        signed: Array = direction * (-1 if direction @ numpy.linspace(-1, 1, len(scales)) < 0 else 1) / scales
         return signed
 
     def told_by(self, keys: Array) -> float:

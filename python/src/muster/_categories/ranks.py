@@ -23,11 +23,13 @@ class Ranks(NamedTuple):
 
     @staticmethod
     def of(order: Order) -> Ranks:
-        """A value gets further spellings: a gap has several, and pandas turns 7 into 7.0 in a column with gaps."""
+        """A value gets further spellings: a gap has several, and pandas turns 007 into 7, or beside a gap into 7.0."""
         values, (of_others, *ranks) = order.vocabulary, order.ranks[:, -1].tolist()
         by_value = dict(zip(_listed(values), ranks))
-        for whole in _listed(values.filter(pyarrow.compute.match_substring_regex(values, r"^-?[0-9]+(\.0)?$"))):
-            by_value.setdefault(whole[:-2] if whole.endswith(".0") else f"{whole}.0", by_value[whole])
+        for whole in _listed(values.filter(pyarrow.compute.match_substring_regex(values, r"^-?[0-9]{1,20}(\.0)?$"))):
+            number = int(whole.removesuffix(".0"))
+            for spelling in str(number), f"{number}.0", str(float(number)):
+                by_value.setdefault(spelling, by_value[whole])
         of_gaps = next((by_value[text] for text in (GAPS[0], *_READ_AS_GAPS) if text in by_value), of_others)
         by_value = {**dict.fromkeys(_GAPS_IN_CSV, of_gaps), **by_value, **dict.fromkeys(GAPS, of_gaps)}
         return Ranks(by_value, of_others)

@@ -17,6 +17,7 @@ from .texts import Texts, on_columns
 MOST_VALUES, _MOST_VALUES_IN_ALL = 1 << 18, 1 << 22
 #: A value's only row could learn nothing from the others.
 _FEWEST_ROWS = 2
+_FEWEST_MEASUREMENTS, _SHARE_OF_MEASUREMENTS = 100, 0.7
 
 
 class Tally(NamedTuple):
@@ -41,6 +42,14 @@ class Tally(NamedTuple):
     def together(parts: Sequence[Tally], most: int) -> Tally:
         values, counts, errors, rows = zip(*parts)
         return Tally(pyarrow.concat_arrays(values), numpy.concatenate(counts), sum(errors), sum(rows))._compacted(most)
+
+    def holds_measurements(self) -> bool:
+        """As a column of numbers does that one word has turned into text. Its rows would all get one rank."""
+        if len(self.counts) < max(_FEWEST_MEASUREMENTS, _SHARE_OF_MEASUREMENTS * self.rows):
+            return False
+        some = self.values[: 10 * _FEWEST_MEASUREMENTS]
+        are_fractions = pyarrow.compute.match_substring_regex(some, r"^[-+]?[0-9]*\.[0-9]+([eE][-+]?[0-9]+)?$")
+        return bool(as_array(are_fractions, bool).mean() > _SHARE_OF_MEASUREMENTS)
 
     def at_least(self, count: int) -> Tally:
         kept = numpy.flatnonzero(self.counts >= count)

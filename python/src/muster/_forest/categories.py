@@ -72,7 +72,7 @@ def orders_of(
 
     def tally(among: Sequence[Any] | None) -> list[Tally]:
         name = f"{'tally' if among is None else 'recount'}-{key}"
-        return staff.merged(Stage(name, _tally, among, bundles, seats), tallies_together)
+        return staff.merged(Stage(name, _tally, (among, list(names.values())), bundles, seats), tallies_together)
 
     kept = vocabularies(tally, classes)
     for name, own in zip(names.values(), kept):
@@ -101,9 +101,16 @@ def _bound_of_usual_targets(table: Summary) -> float:
     return math.inf
 
 
-def _tally(desk: Desk, among: Sequence[Any] | None, bundle: _Bundle) -> list[Tally]:
-    own = bundle.unranked(desk)
-    return [] if own is None else tallies_of(own.texts, own.rows.weights, among)
+def _tally(desk: Desk, terms: tuple[Sequence[Any] | None, Sequence[str]], bundle: _Bundle) -> list[Tally]:
+    (among, names), own = terms, bundle.unranked(desk)
+    tallies = [] if own is None else tallies_of(own.texts, own.rows.weights, among)
+    for name, tally in zip(names, tallies):
+        if tally.holds_measurements():
+            raise ValueError(
+                f"column {name!r} is text, but nearly all its cells are different numbers such as"
+                f" {tally.values[0].as_py()!r}: turn it into numbers, or leave it out with exclude="
+            )
+    return tallies
 
 
 def _sum(desk: Desk, terms: tuple[str, Sequence[Any], Scale], bundle: _Bundle) -> list[Sums]:

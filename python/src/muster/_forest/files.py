@@ -101,10 +101,12 @@ def piece_bytes_for(memory: int) -> int:
 class Census:
     """Has the workers read and check every piece. Each driver does, since only that shows what the files hold now."""
 
-    def __init__(self, staff: Staff, table: Table, pieces: Sequence[Piece], seats: int) -> None:
+    def __init__(
+        self, staff: Staff, table: Table, pieces: Sequence[Piece], seats: int, meanwhile: Callable[[], object] | None
+    ) -> None:
         self._staff, self._seats = staff, seats
         groups = _bundled(pieces, staff.size, staff.memory)
-        stage = Stage(f"census-{os.urandom(6).hex()}", _count, table, groups, seats)
+        stage = Stage(f"census-{os.urandom(6).hex()}", _count, table, groups, seats, meanwhile=meanwhile)
         by_group: list[list[Found]] = list(staff.results(stage))
         found = [each for group in by_group for each in group]
         if not found:

@@ -118,8 +118,10 @@ class Job(Staff):
             with suppress(DidNotHappenError):  # It may not have been begun.
                 patiently(tasks.reopen)
         if not (self.is_inherited and patiently(partial(tasks.wait, limit=0))):
-            self._give(order, stage)
+            self._give(order, stage._replace(meanwhile=None))
             self._unfinished = order
+            if stage.meanwhile is not None:
+                stage.meanwhile()
 
         def look(read: int) -> None:
             if not patiently(partial(tasks.wait, limit=_LOOK_EVERY_SECONDS)):

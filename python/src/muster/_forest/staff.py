@@ -66,6 +66,8 @@ class Stage(NamedTuple):
     duplicates: bool = False
     #: What each worker does afterwards, while the driver prepares the next stage.
     then: Callable[[], object] | None = None
+    #: What the driver does while it would wait for a run's workers.
+    meanwhile: Callable[[], object] | None = None
 
 
 class Staff:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import threading
 from functools import cache
 
 import numpy
@@ -33,13 +32,9 @@ def load_growing_loops() -> Tree:
     return Table(_RECIPE, binning, 4, [binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE))], USUAL_MEMORY).grow(0)
 
 
-def start_loading_survey_loops() -> None:
-    """A driver chooses the edges with them, once its workers have read the table."""
-    threading.Thread(target=_load_survey_loops, name="muster-loops").start()
-
-
 @cache
-def _load_survey_loops() -> None:
+def load_survey_loops() -> None:
+    """A driver chooses the edges with them. Never beside its other work, as Numba's compiler swallows all warnings."""
     rows = Rows(numpy.arange(2 * MOST_BINS, dtype=numpy.float32)[:, None], numpy.arange(2 * MOST_BINS) % 2, None)
     Edges.of(Survey.of(rows, Lots.hashes_of(rows), Summary.of(rows)), 2, MOST_BINS)
 

@@ -62,7 +62,10 @@ def files_in(source: Any) -> list[File]:
         crowded = [folder for folder, count in remote.items() if count >= _MANY_OF_A_FOLDER]
         known = dict(zip(crowded, threads.map(_entries_of, crowded)))
         found = threads.map(lambda place: _files_at(place, known.get(place.folder, {}).get(place.path)), places)
-        return [file for own in found for file in own if file.size != 0]
+        named = [(file, place.url) for place, own in zip(places, found) for file in own if file.size != 0]
+    # Overlapping folders and globs give a file once. Only a source that is itself repeated repeats its rows.
+    first_named_by = {file.url: url for file, url in reversed(named)}
+    return [file for file, url in named if first_named_by[file.url] == url]
 
 
 def _entries_of(folder: tuple[Any, str]) -> dict[str, _Details]:

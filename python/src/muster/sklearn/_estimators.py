@@ -238,7 +238,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             exclude=exclude,
             piece_bytes=piece_bytes_for(training.memory),
         )
-        census = training.read(table, pieces, may_be_levels=self.growth != "trees")
+        census = training.read(table, pieces, self.growth)
         self.feature_names_in_, self.n_features_in_ = numpy.array(table.features, object), len(table.features)
         if census.classes is not None:
             self.classes_, self.n_classes_ = census.classes, len(census.classes)

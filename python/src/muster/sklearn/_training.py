@@ -27,7 +27,7 @@ from .._forest.shelf import FolderShelf, Parcel, Shelf
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
 from .._forest.summary import Summary
 from .._forest.table import grow_tree, has_room
-from .._forest.warming import load_growing_loops, start_loading_survey_loops
+from .._forest.warming import load_growing_loops, load_survey_loops
 from .._run.run import Run
 from . import _trees
 from ._class_weights import factors_for
@@ -70,14 +70,14 @@ class Training(ExitStack):
         self._held, self._summary = rows, Summary.of(rows).rounded()
         return self._summary
 
-    def read(self, table: Table, pieces: Sequence[Piece], may_be_levels: bool) -> Census:
+    def read(self, table: Table, pieces: Sequence[Piece], growth: str) -> Census:
         from .._forest.files import Census
 
-        if may_be_levels:
-            start_loading_survey_loops()
         self._staff = self._staff_for((table, list(map(str, pieces))))
-        self._seats = self._trees * may_be_levels
-        self._census = Census(self._staff, table, pieces, self._seats)
+        is_large = sum(piece.bytes for piece in pieces) > _MOST_CELLS_FOR_TREES
+        foresees_levels = growth == "levels" or (growth == "auto" and is_large)
+        self._seats = self._trees * foresees_levels
+        self._census = Census(self._staff, table, pieces, self._seats, load_survey_loops if foresees_levels else None)
         self._summary = self._census.summary
         return self._census
 
