@@ -36,6 +36,9 @@ The price is that a cut of one zone for over `--repair-after` copies a third of 
 Seed 3200000677 shrank five voters in two zones to three. It dropped two first, as it always had, and so passed through two in one zone and one in another, although the plan had three zones.
 The last drop now waits for the missing zone's voter (`ShrinkingZonesTest`).
 
+After that fix, 1,520 seeds that draw the count were run, from 3200000001 on. Over a hundred recovered from two lost disks of five. One failed: in seed 3200004444 a set of tasks never ended.
+Its cluster was healthy with three replicas for the last 145 s, while batches of tasks were staged, decided and discarded about 17 times a second. The cause has not been found.
+
 ## What five cost
 
 [The figures](../docs/performance.md#five-replicas) are of six nodes on one machine. The round did not change by more than its runs differ, since only sums are replicated. Small calls lost 13% of their rate.
