@@ -29,6 +29,8 @@ bug whose cause teaches something.
 - [Running deployed code in a process of its own](code-process.md)
 - [The Redis port](redis-port.md)
 - [A deployed type's state is plain data](plain-data.md)
+- [Many items in one call](many-items.md)
+- [Noticing a death without guessing](wills.md)
 
 ## Exactly once
 
@@ -58,6 +60,15 @@ bug whose cause teaches something.
 - [Bins that have no cliff, and training on the data that was given](bins.md)
 - [The path of a call of a run's executor](executor-batches.md)
 - [Forests that grow depth first on a table that fits one worker](depth-first-forests.md)
+- [A run's calls in one object](calls-in-one-object.md)
+- [Categories: one column, ordered by the target](categories.md)
+- [One run that floods the cluster](floods.md)
+- [The forests' usual parameters](forest-parameters.md)
+- [Launching workers](launching.md)
+- [Lost packets](lost-packets.md)
+- [Reading a table from a lake](reading-lakes.md)
+- [Tasks that stay with their holder](teams.md)
+- [Finishing tiny tasks together](tiny-tasks.md)
 
 ## Small calls and rounds
 
@@ -124,6 +135,7 @@ bug whose cause teaches something.
 - [Salvage in place of a forced recovery](salvage.md)
 - [An upgrade opens the folders whole, or changes nothing](upgrade-trial.md)
 - [A new release is the old one until its cluster is raised](version-gate.md)
+- [Five replicas, and the repair of a dead zone](five-replicas.md)
 
 ## Failures and placement
 
@@ -142,6 +154,7 @@ bug whose cause teaches something.
 - [Reloading credentials, and tokens for one run](credentials.md)
 - [A run on the status page](status-page.md)
 - [Rounds' times across an outage](true-round-times.md)
+- [Tenants and monitors](tenants.md)
 
 ## How Muster is tested
 
@@ -162,6 +175,7 @@ bug whose cause teaches something.
 - [Generated tests of what each method costs](generated-cost-tests.md)
 - [A check that fits before each commit](quick-check.md)
 - [Testing that two releases can serve together](testing-rolling-upgrades.md)
+- [The seven stories that passed by luck](seven-stories.md)
 
 ## What independent checks found
 
@@ -181,6 +195,7 @@ bug whose cause teaches something.
 - [The full fault suite on the fixes of 0.6.0](fault-suite-on-0.6.0.md)
 - [The last checks of 0.6.0](last-checks-of-0.6.0.md)
 - [Checking the gate of version 7](checking-the-gate.md)
+- [An independent check of depth-first forests, batched calls, and the late fixes for wrong answers](checking-depth-first-and-batches.md)
 
 ## The code and the manual
 
