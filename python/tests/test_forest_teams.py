@@ -203,6 +203,7 @@ def test_storage_that_fails_is_tried_again_or_leaves_the_finished_work(
 DRIVER = """
 import hashlib, os, random, subprocess, sys, threading, time
 import muster, muster.sklearn
+from muster._forest.job import Job
 from muster._teams import leading
 
 cluster, fate, lake, storage = sys.argv[1:]
@@ -221,7 +222,12 @@ def watch(*arguments):
             os.kill(os.getpid(), 9)
         yield tree
 
-leading.grow_in_teams = watch
+def require_earlier_trees(job, order, *rest, led=Job.led):
+    found = sum(key.startswith(f"{order.name}:") for key in job.map.keys())
+    assert found > 10 if fate == "ends" else not found, "the trees of the driver that died are to be kept"
+    return led(job, order, *rest)
+
+leading.grow_in_teams, Job.led = watch, require_earlier_trees
 forest = muster.sklearn.RandomForestRegressor(40, max_features=2, oob_score=True, growth="levels", random_state=0)
 workers_asked = 4 if fate == "dies" else 3
 with muster.Run("night", workers_asked, launch=launch, cluster=cluster, storage=storage, worker_memory=6 << 20) as run:
