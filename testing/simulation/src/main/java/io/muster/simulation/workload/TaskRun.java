@@ -204,15 +204,16 @@ public final class TaskRun implements Workload {
         world.note(worker, "begins " + task + " of " + level);
         CompletableFuture<Object> done = new CompletableFuture<>();
         long time = drawTaskTime(level);
-        int mishap = !finishing && dice.chance(mishapChance) ? dice.nextInt(6) : -1;
-        if (mishap >= 2 && mishap < 5) {
+        int mishap = !finishing && dice.chance(mishapChance) ? dice.nextInt(5) : -1;
+        boolean handsBack = mishap < 0 && !finishing && dice.chance(mishapChance / 5);
+        if (mishap >= 2) {
             // Often within the few milliseconds that its writes take.
             long when = dice.chance(0.6) ? time + dice.spread(1, 20 * MILLISECOND) : dice.nextLong(time + 1);
             worker.process().after(when, () -> strike(worker, mishap == 2));
         }
         worker.process().after(time, () -> {
             level.write(task, worker.toString());
-            left[0] = mishap == 0 || mishap == 1 || mishap == 5;
+            left[0] = mishap == 0 || mishap == 1 || handsBack;
             if (mishap == 0) {
                 world.count(worker, "task threw");
                 done.completeExceptionally(level.failureOf(task));
@@ -220,7 +221,7 @@ public final class TaskRun implements Workload {
             }
             if (mishap == 1) {
                 task.leave();
-            } else if (mishap == 5) {
+            } else if (handsBack) {
                 task.handBack();
             }
             done.complete(task);
