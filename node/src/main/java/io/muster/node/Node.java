@@ -133,7 +133,7 @@ public final class Node {
     private final AtomicReference<ClusterMap> map;
     private byte[] activity = {};
     private long lastBackupMillis;
-    private Supplier<Map<String, Long>> tenantQuotas = Map::of;
+    private volatile Supplier<Map<String, Long>> tenantQuotas = Map::of;
     private Supplier<CredentialStatus> credentials = () -> CredentialStatus.NONE;
 
     private long writtenAtLastTick;
@@ -255,6 +255,7 @@ public final class Node {
                 offers,
                 outside.states(),
                 version,
+                () -> tenantQuotas.get(),
                 this::answerSystemCall);
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());

@@ -13,6 +13,7 @@ import io.muster.placement.map.Member;
 import io.muster.protocol.CallView;
 import io.muster.state.api.GroupState;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ record RelayGateway(
         ShortcutOffers offers,
         GroupState.Factory states,
         ClusterVersion version,
+        Supplier<Map<String, Long>> tenantQuotas,
         OwnCalls userCalls)
         implements RelayNode {
     /** Answers calls of the node's own type. */
@@ -40,6 +42,11 @@ record RelayGateway(
     @Override
     public String clusterId() {
         return map.get().clusterId();
+    }
+
+    @Override
+    public long quotaOfTenant(String prefix) {
+        return tenantQuotas.get().getOrDefault(prefix, Long.MAX_VALUE);
     }
 
     @Override

@@ -58,7 +58,7 @@ final class Admission {
     Admission(RelayNode home, BatcherPort ownCalls, long staleStampMillis) {
         this.ownCalls = ownCalls;
         this.home = home;
-        tenants = new TenantDesk(ownCalls);
+        tenants = new TenantDesk(ownCalls, home);
         this.staleStampMillis = staleStampMillis;
     }
 

@@ -37,7 +37,13 @@ final class Reach {
         } else if (prefix != null && home.clusterVersion() == Versions.PREVIOUS) { // An old node enforces no quota.
             return Status.DENIED.result(Versions.needsRaise("a tenant's token"));
         }
-        return prefix == null || mayBeFor(prefix, call) ? null : refusalOfTenant(prefix);
+        if (prefix == null || mayBeFor(prefix, call)) {
+            return null;
+        }
+        return isInNamespace(call) || isAboutNamespaces(call)
+                ? refusalOfTenant(prefix)
+                : Status.DENIED.result(
+                        "a tenant's token neither looks into the cluster nor changes it: ask an operator");
     }
 
     static byte[] refusalOfTenant(String prefix) {

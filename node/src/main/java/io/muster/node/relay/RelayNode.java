@@ -24,6 +24,11 @@ public interface RelayNode {
         return false;
     }
 
+    /** The bytes that all the namespaces with this prefix may hold together. */
+    default long quotaOfTenant(String prefix) {
+        return Long.MAX_VALUE;
+    }
+
     long nowMillis();
 
     long clusterTime();

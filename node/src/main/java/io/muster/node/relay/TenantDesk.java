@@ -39,6 +39,7 @@ final class TenantDesk {
     private record Waiter(Runnable stuck, Runnable onListed, Verdict onFailure) {}
 
     private final BatcherPort port;
+    private final RelayNode home;
     private final Long2ObjectMap<String> namesByGeneration = new Long2ObjectOpenHashMap<>();
 
     /** Also those that this relay has passed on to be created since it last asked. */
@@ -49,7 +50,8 @@ final class TenantDesk {
 
     private boolean isListing;
 
-    TenantDesk(BatcherPort port) {
+    TenantDesk(BatcherPort port, RelayNode home) {
+        this.home = home;
         this.port = port;
     }
 
@@ -169,9 +171,20 @@ final class TenantDesk {
         return own;
     }
 
-    private static List<?> ownOf(List<?> rows, String prefix) {
-        return rows.stream()
-                .filter(row -> ((String) ((List<?>) row).getFirst()).startsWith(prefix))
-                .toList();
+    /** A row begins with the name, and ends with the quota or -1. The tenant's stands in if that is less. */
+    private List<?> ownOf(List<?> rows, String prefix) {
+        long shared = home.quotaOfTenant(prefix);
+        List<List<Object>> own = new ArrayList<>();
+        for (Object each : rows) {
+            List<Object> row = new ArrayList<>((List<?>) each);
+            long quota = (Long) row.getLast();
+            if (shared < (quota < 0 ? Long.MAX_VALUE : quota)) {
+                row.set(row.size() - 1, shared);
+            }
+            if (((String) row.getFirst()).startsWith(prefix)) {
+                own.add(row);
+            }
+        }
+        return own;
     }
 }

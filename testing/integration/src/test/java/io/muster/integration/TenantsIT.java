@@ -148,6 +148,7 @@ class TenantsIT {
                 assertRefused(Status.DENIED, () -> speech.namespaces().setQuota(theirs, 1 << 20));
                 assertRefused(Status.DENIED, () -> speech.namespaces().extend(theirs, null));
                 assertRefused(Status.DENIED, () -> speech.read("$range", "0", "waiting"));
+                shellOf("tenant-speech").run("barriers").fails(1, "ask an operator");
                 assertThat(speech.namespaces().drop(renamed)).isFalse();
                 assertThat(speech.namespaces().list()).containsExactly(own);
                 assertThat(shellOf("tenant-speech").run("namespace list").succeeds())
@@ -229,8 +230,10 @@ class TenantsIT {
             first.value("last").set(new byte[3 << 20]);
             eventually(() -> !grows(first) && !grows(second));
             assertThat(grows(other)).isTrue();
-            assertThat(shellOf("tenant-greedy").run("namespace list").succeeds())
-                    .contains("OVER its tenant's quota");
+            assertThat(shellOf("tenant-greedy").run("namespace list").succeeds().lines())
+                    .hasSize(2)
+                    .allMatch(row -> row.endsWith("OVER its quota of 8.0 MiB"));
+            assertThat(shellOf("worker").run("namespace list").succeeds()).contains("OVER its tenant's quota");
 
             shellOf("tenant-greedy").run("namespace quota greedy-1 --none").succeeds();
             Thread.sleep(500);
