@@ -123,6 +123,8 @@ Files and memory now give the same model. The total weight is rounded to twelve 
 
 ## What is not done
 
+The first two have since been done, by [stages](forest-stages.md). [Teams](forest-teams.md) have replaced the sharded loop.
+
 - Surveying and binning are ordinary calls, of several files each, and only the trees are tasks of one long call. A file is read three times, and a large one is not split among workers.
 - A launched run's bins pass through the driver, and its trees through the cluster even if it has `storage=`. A run does not yet check at its start that they will fit.
 - `growth="auto"` changes at the same size as before.
