@@ -30,7 +30,7 @@ _PREFIX = "muster-forest-"
 #: As long as a run is kept by default.
 _ABANDONED_AFTER_SECONDS = 7 * 24 * 3600
 _LARGE_BYTES = 32 << 10
-_READS_AT_ONCE = 4
+_READS_AT_ONCE, _COPIES_AT_ONCE = 4, 32
 #: The cluster keeps chunks in several maps, so that several groups share them.
 _CHUNK_BYTES, _MAPS = 1 << 20, 8
 _MARKER = "marker"
@@ -159,7 +159,7 @@ class StorageShelf(SharedShelf):
                 f"copying the forest's file {name} in storage", storage.copy, self.folder, kept.folder, name
             )
 
-        map_on_threads("muster-forest", _READS_AT_ONCE, copy, names)
+        map_on_threads("muster-forest", _COPIES_AT_ONCE, copy, names)
         return kept
 
     def prepare(self) -> None:
