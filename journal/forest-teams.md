@@ -49,3 +49,9 @@ Having sixteen rows descend in step gained little: 2.6 and 2.8 s became 2.6 and 
 - Columns with few bins are not packed in moved rows.
 - A tree whose sample fits one worker still takes a round for its root.
 - Out-of-bag predictions come to the driver, and each task that scores reads all the trees.
+
+## Catching up
+
+A test whose workers live eight seconds ran out of time on an overloaded machine. Reading the code showed two ways in which each newcomer paid for the past. It made about four calls for every earlier round of its batch.
+And a member whose time was up left before it stored a round's decisions, so those totals stayed, and every later newcomer fetched and decided them again.
+A newcomer now reads all the decisions in pages, skips the rounds up to the last report, and stores any decision that it has to make. That these caused the delay is inferred, and was not measured.

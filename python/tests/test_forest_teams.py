@@ -16,6 +16,7 @@ import muster
 import muster.worker
 from muster._forest import retries, shelf
 from muster._run import storage
+from muster._tasks.teams import Team
 from muster._teams import members, subtrees, tops
 from muster._teams.plan import Layout, Plan
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
@@ -164,6 +165,45 @@ def test_workers_that_have_time_for_one_task_each_finish_the_forest(run, lake, m
     with on_threads(2) as night:
         assert fitted(lake, night, trees=1) == expected
     assert set(tasks.values()) == {1}
+
+
+def test_a_newcomer_decides_a_round_whose_scribe_left_and_frees_its_totals(run, lake, monkeypatch):
+    expected, run_round = fitted(lake, trees=1), members._InStore._run
+    lay_out(monkeypatch, Layout(1, 1, 1, 1, 5000))
+
+    def leaving_after_each_task(member, *arguments):
+        value = run_round(member, *arguments)
+        if member._is_scribe:
+            raise members._Left
+        return value
+
+    monkeypatch.setattr(members._InStore, "_run", leaving_after_each_task)
+    decided = counted(monkeypatch, tops.Tops, "decide", lambda _, own, totals: totals.tobytes())
+    with on_threads() as night:
+        assert fitted(lake, night, trees=1) == expected
+    assert set(decided.values()) == {1}
+
+
+def test_a_newcomer_makes_no_call_for_the_rounds_that_are_decided_or_reported(run, lake, monkeypatch):
+    expected, levels, level = fitted(lake, trees=3), [], Team.level
+    lay_out(monkeypatch, Layout(1, 1, 3, 1, 5000))
+    monkeypatch.setattr(members._InStore, "_run", leaving_before_its_second_task(members._InStore._run))
+    monkeypatch.setattr(
+        Team, "level", lambda team, number, **terms: levels.append(number) or level(team, number, **terms)
+    )
+    with on_threads() as night:
+        assert fitted(lake, night, trees=3) == expected
+    assert len(set(levels)) > 10
+    assert max(map(levels.count, levels)) <= 4  # The rounds of moving and growing are passed until the next report.
+
+
+def leaving_before_its_second_task(run_round):
+    def run(member, *arguments):
+        if member._is_scribe:
+            raise members._Left
+        return run_round(member, *arguments)
+
+    return run
 
 
 @pytest.mark.parametrize("step", [(Plan, "load"), (subtrees, "move"), (subtrees, "grow")])

@@ -6,7 +6,6 @@ import pickle
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial
-from itertools import takewhile
 from typing import Any, Callable, TypeVar
 
 import numpy
@@ -26,6 +25,9 @@ T = TypeVar("T")
 
 #: Longer decisions wait on the shelf, since they are kept to the end.
 _MOST_DECIDED_BYTES = 4 << 10
+#: The key in a team's map of how many rounds it had done when it last reported trees.
+_REPORTED = "reported"
+_ENTRIES_AT_ONCE = 256
 
 
 class _Left(Exception):
@@ -77,11 +79,18 @@ class _InStore:
         self._team = shift.client.team(name, plan.layout.shares, room=SHARES_HELD)
         self._map = shift.client.map(name)
         self._round = 0
+        #: What was done before it came, which it passes without a call: how many rounds, and their decisions by key.
+        self._past_rounds = 0
+        self._past: dict[str, Parcel] = {}
         #: Whether it did the first share's task in the last round, and so writes down what all have decided.
         self._is_scribe = False
+        self._has_done_task = False
 
     def batches(self, count: int) -> Iterator[int]:
         first, self._round = patiently(self._map.get, RESUME) or (0, 0)
+        self._past = dict(self._entries("decided/", f"{self._round:09}"))
+        rounds = (int(key.partition("/")[2]) for key in self._past)
+        self._past_rounds = max([patiently(self._map.get, _REPORTED) or 0, *rounds])
         for batch in range(first, count):
             if self._is_scribe:
                 patiently(self._map.set, RESUME, [batch, self._round])
@@ -94,15 +103,19 @@ class _InStore:
             task.map(self._map.name).merge(key, count(self._share_of(task))[window])
 
         keys = [f"totals/{self._round + number}" for number in range(len(windows))]
-        totals = [self._run(partial(add, key, window), key) for key, window in zip(keys, windows)]
-        shelf, decided = self._shift.desk.shelf, f"decided/{self._round}"
+        shelf, decided = self._shift.desk.shelf, f"decided/{self._round + len(windows):09}"
+        if decided in self._past:
+            self._round += len(windows)
+            totals: list[Any] = [None]
+        else:
+            totals = [self._run(partial(add, key, window), key) for key, window in zip(keys, windows)]
         if any(own is None for own in totals):
-            if (parcel := patiently(self._map.get, decided)) is None:
+            if (parcel := self._past.get(decided) or patiently(self._map.get, decided)) is None:
                 raise LostError("the forest's decisions are gone from the cluster")
             decisions: Array = shelf.get(parcel)
             return decisions
         decisions = decide(numpy.concatenate(totals))
-        if self._is_scribe:
+        if self._is_scribe or not self._has_done_task:  # A newcomer makes up for a scribe that has left.
             patiently(self._map.set, decided, shelf.put(decisions, apart=decisions.nbytes > _MOST_DECIDED_BYTES))
             for key in keys:
                 patiently(self._map.remove, key)
@@ -117,13 +130,9 @@ class _InStore:
 
         @cache
         def results() -> list[T]:
-            found: list[T] = []
-            after = prefix
-            while lacking := self._plan.layout.shares - len(found):
-                page = patiently(self._map.page, after, lacking).entries
-                if not (keys := list(takewhile(lambda key: key.startswith(prefix), page))):
-                    raise LostError("the forest's results are gone from the cluster")
-                found, after = found + [pickle.loads(page[key]) for key in keys], keys[-1]
+            found = [pickle.loads(value) for _, value in self._entries(prefix)]
+            if len(found) < self._plan.layout.shares:
+                raise LostError("the forest's results are gone from the cluster")
             return found
 
         self._run(do)
@@ -135,6 +144,18 @@ class _InStore:
                 task.map(self._shift.map.name).set(self._order.key_of(number), tree)
 
         self._run(do)
+        if self._is_scribe:
+            patiently(self._map.set, _REPORTED, self._round)
+
+    def _entries(self, prefix: str, after: str = "") -> Iterator[tuple[str, Any]]:
+        following: str | None = prefix + after
+        while following is not None and following.startswith(prefix):
+            # A page of values could reach into the totals, which are large.
+            keys = patiently(self._map.keys, following, _ENTRIES_AT_ONCE)
+            count = sum(key.startswith(prefix) for key in keys)
+            page = patiently(self._map.page, following, count).entries if count else {}
+            yield from ((key, value) for key, value in page.items() if key.startswith(prefix))
+            following = max(page) if page and (len(page) < count or count == _ENTRIES_AT_ONCE) else None
 
     def _share_of(self, task: Task) -> Binned:
         return self._team.part(task, partial(self._plan.load, self._shift.desk.shelf))
@@ -143,7 +164,7 @@ class _InStore:
         """The next round. It gives the key's value, unless that has been removed."""
 
         def do(task: Task) -> None:
-            self._is_scribe |= task.index == 0
+            self._is_scribe, self._has_done_task = self._is_scribe or task.index == 0, True
             try:
                 body(task)
             except LostError:
@@ -156,6 +177,8 @@ class _InStore:
             return level.run(timed) if key is None else level.run(timed, then_get=(self._map.name, key))
 
         number, self._round, self._is_scribe = self._round, self._round + 1, False
+        if number < self._past_rounds and key is None:
+            return None
         value = patiently(run)
         if self._team.has_left or self._clock.is_up:
             raise _Left
