@@ -7,6 +7,7 @@ It needs a running cluster, at MUSTER_CLUSTER or 127.0.0.1:7400. Every result is
 round      A named worker claims an index, and then in one chain merges into two of 256 maps, waits at a barrier and
            reads the busiest map. It saves a checkpoint every 20 rounds.
 tasks      The same merges and read, with one task for each worker.
+level      As a forest's team: each worker's task merges into one total, which all read and one removes.
 allreduce  Each worker contributes one vector, and gets the sum.
 allgather  Each worker gives one vector, and gets those of all.
 """
@@ -27,6 +28,7 @@ import muster
 
 MAPS = 256
 CHECKPOINT_EVERY = 20
+KEPT_TOTALS = 4
 
 
 def vector_of(options):
@@ -85,6 +87,20 @@ def round_of_tasks(client, options, _worker, vector):
     return play
 
 
+def level(client, options, worker, vector):
+    def play(number):
+        def merge(task):
+            task.map("totals").merge(str(number), vector)
+
+        total = client.tasks(f"level-{number}", options.workers).run(merge, then_get=("totals", str(number)))
+        if total is not None:  # A worker that has had no task may come after it is removed.
+            check(total, options.workers)
+        if worker == 0:
+            client.map("totals").remove(str(number - KEPT_TOTALS))
+
+    return play
+
+
 def allreduce(client, options, worker, vector):
     ring = client.allreduce("ring", options.workers)
     return lambda number: check(ring.reduce(worker, number, vector), options.workers)
@@ -95,7 +111,13 @@ def allgather(client, options, worker, vector):
     return lambda number: check([sum(each[0] for each in ring.allgather(worker, number, vector))], options.workers)
 
 
-WORKLOADS = {"round": round_of_calls, "tasks": round_of_tasks, "allreduce": allreduce, "allgather": allgather}
+WORKLOADS = {
+    "round": round_of_calls,
+    "tasks": round_of_tasks,
+    "level": level,
+    "allreduce": allreduce,
+    "allgather": allgather,
+}
 
 
 def work(options, run, worker):
