@@ -32,6 +32,7 @@ final class TaskPort implements BatcherPort {
     private final Deque<Runnable> due = new ArrayDeque<>();
     private final Set<Runnable> stuckAndDue = new HashSet<>();
     private final Deque<Outcome> answers = new ArrayDeque<>();
+    private final LongAnswers longAnswers;
     private final List<LongSupplier> alarms = new ArrayList<>();
 
     /** Each has one call under way at most, so that a call that waits holds up the freeing of no other's result. */
@@ -48,6 +49,7 @@ final class TaskPort implements BatcherPort {
         this.relay = relay;
         this.batchers = batchers;
         this.thread = thread;
+        longAnswers = new LongAnswers(relay.budget.bulk);
         workers = new WorkerCalls(
                 batchers, this, relay.home::largestAttemptBytes, () -> relay.home.clusterVersion() > Versions.PREVIOUS);
     }
@@ -85,19 +87,22 @@ final class TaskPort implements BatcherPort {
     void turn() {
         runWhatIsDue();
         while (!answers.isEmpty() && relay.writes.hasRoom()) {
-            send(answers.remove());
+            Outcome next = answers.remove();
+            send(next.tag, next.result);
+        }
+        while (!longAnswers.isEmpty() && relay.writes.hasRoomForBulkInTurn()) {
+            longAnswers.takeOne(this::send);
         }
     }
 
     /** A large answer in a list is a final read, which a client that is behind with its reading makes by itself. */
-    private void send(Outcome answer) {
-        byte[] result = answer.result;
-        PendingCall call = relay.pending.find(answer.tag);
+    private void send(long tag, byte[] result) {
+        PendingCall call = relay.pending.find(tag);
         boolean leftOut = result.length >= PendingCall.SMALL_BYTES
                 && result[1] == Values.LIST
                 && call != null
                 && !call.session().hasRoomFor(result.length);
-        relay.runner.onBatcherAnswer(answer.tag, leftOut ? CommonResults.NULL : result);
+        relay.runner.onBatcherAnswer(tag, leftOut ? CommonResults.NULL : result);
     }
 
     private void runWhatIsDue() {
@@ -123,11 +128,12 @@ final class TaskPort implements BatcherPort {
     }
 
     long nanosUntilDue() {
-        return due.isEmpty() && answers.isEmpty() ? nanosUntilAlarm : 0;
+        boolean maySendLong = !longAnswers.isEmpty() && relay.writes.hasCreditForBulk();
+        return due.isEmpty() && answers.isEmpty() && !maySendLong ? nanosUntilAlarm : 0;
     }
 
     boolean isIdle() {
-        return due.isEmpty() && answers.isEmpty() && alarms.isEmpty();
+        return due.isEmpty() && answers.isEmpty() && longAnswers.isEmpty() && alarms.isEmpty();
     }
 
     @Override
@@ -147,7 +153,11 @@ final class TaskPort implements BatcherPort {
 
     @Override
     public void answer(long tag, byte[] result) {
-        answers.add(new Outcome(tag, result));
+        if (result.length < Frames.BULK_BYTES || result[1] != Values.LIST) {
+            answers.add(new Outcome(tag, result));
+        } else if (!longAnswers.tryAdd(tag, result)) {
+            answers.add(new Outcome(tag, CommonResults.NULL));
+        }
     }
 
     /** Keeps them out of the answer to a call whose client knows them. */
@@ -210,6 +220,14 @@ final class TaskPort implements BatcherPort {
                 byte[] outcome = reply.raw(reply.remaining());
                 due.add(() -> result.accept(outcome));
             }
+        }
+
+        /** The head is that of the reply, since the batchers make no chains. */
+        @Override
+        public void send(ByteWriter head, ByteReader longResult) {
+            byte[] whole = longResult.array();
+            byte[] outcome = whole.length == longResult.remaining() ? whole : longResult.raw(longResult.remaining());
+            due.add(() -> result.accept(outcome));
         }
 
         @Override

@@ -3,7 +3,7 @@ package io.muster.node.tasks;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
-import io.muster.protocol.Frames;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * the news, which saves each a round trip. A worker that is told only the news reads the key itself.
  */
 record FinalRead(String map, String key) {
+    /** The status, the tag and the count, which is too small for a second byte. */
+    private static final int LIST_HEAD_BYTES = 3;
+
     private record Wish(boolean handover, @Nullable FinalRead key) {}
 
     /**
@@ -68,18 +71,18 @@ record FinalRead(String map, String key) {
         return call;
     }
 
-    /** Bulk is left to ordinary reads, which are paced. So is all that follows it. */
+    /** A value that would take long to copy is left to ordinary reads, which share one array. So is all that follows it. */
     private static byte[] inList(Collection<byte[]> results) {
         List<byte[]> sent = results.stream()
-                .takeWhile(result -> SetAddress.isOk(result) && result.length < Frames.BULK_BYTES)
+                .takeWhile(result -> SetAddress.isOk(result) && result.length <= Limits.MODEST_PAYLOAD_BYTES)
                 .toList();
         if (sent.isEmpty()) {
             return CommonResults.NULL;
         }
-        int bytes = sent.stream().mapToInt(result -> result.length).sum();
-        ByteWriter list =
-                new ByteWriter(2 + bytes).u8(Status.OK.code()).u8(Values.LIST).varint(sent.size());
+        int bytes = sent.stream().mapToInt(result -> result.length - 1).sum();
+        ByteWriter list = new ByteWriter(LIST_HEAD_BYTES + bytes);
+        list.u8(Status.OK.code()).u8(Values.LIST).u8(sent.size());
         sent.forEach(result -> list.raw(result, 1, result.length - 1));
-        return list.toArray();
+        return list.array();
     }
 }
