@@ -12,7 +12,7 @@ final class ResultFiles {
     private static final long KEPT_MILLIS = 500;
 
     /** Making a file costs about as much as so many copies. */
-    private static final int SENT_WITHOUT_FILE = 3;
+    private static final int SENT_WITHOUT_FILE = 8;
 
     private final EventThread thread;
     private @Nullable ByteReader latest;
