@@ -3,6 +3,7 @@ package io.muster.client.engine.transport;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -14,9 +15,10 @@ final class UnfinishedFrame {
     /** Answers of one shape differ by a few bytes, and should fit the same array. */
     private static final int SLACK_BYTES = 64;
 
-    private static final int MOST_SPARE_BYTES = 2 << 20;
     private static final int MOST_SPARES = 4;
-    private static final ThreadLocal<Deque<byte[]>> SPARES = ThreadLocal.withInitial(ArrayDeque::new);
+
+    /** Weak, so that they take no room from the program, however long they are. */
+    private static final ThreadLocal<Deque<WeakReference<byte[]>>> SPARES = ThreadLocal.withInitial(ArrayDeque::new);
 
     private final int mostBytes;
     private byte[] bytes = new byte[Integer.BYTES];
@@ -63,9 +65,10 @@ final class UnfinishedFrame {
 
     /** Once it has been read. */
     void release() {
-        Deque<byte[]> spares = SPARES.get();
-        if (bytes.length <= MOST_SPARE_BYTES && spares.size() < MOST_SPARES) {
-            spares.push(bytes);
+        Deque<WeakReference<byte[]>> spares = SPARES.get();
+        spares.push(new WeakReference<>(bytes));
+        if (spares.size() > MOST_SPARES) {
+            spares.removeLast();
         }
     }
 
@@ -79,7 +82,8 @@ final class UnfinishedFrame {
     }
 
     private static byte[] arrayFor(int size) {
-        byte[] spare = SPARES.get().poll();
+        WeakReference<byte[]> kept = SPARES.get().poll();
+        byte[] spare = kept == null ? null : kept.get();
         try {
             return spare != null && spare.length >= size ? spare : new byte[size + SLACK_BYTES];
         } catch (OutOfMemoryError e) {
