@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.muster.client.SharedMap.Merge;
 import io.muster.client.Task;
+import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -242,6 +244,21 @@ class TaskStoriesTest extends TaskStory {
                 .toList();
         runs.forEach(run -> assertReturns(run, 20L));
         assertReturns(raw(clientOf(c), "claim", 20, 0, true, 0, "late", 1000, 1, false, null, ON_B, "k"), List.of(20L));
+    }
+
+    @Test
+    void aTotalThatIsBulkComesWithTheNewsToo() {
+        long[] counts = LongStream.rangeClosed(1, Frames.BULK_BYTES / 2).toArray();
+        long[] total = LongStream.of(counts).map(count -> 6 * count).toArray();
+        List<Answer> runs = workers(2, this::clientOnlyOf, a, b, c).stream()
+                .map(worker -> worker.follow(tasksOf(worker, 6).runThenGetAsync(ON_B, "k", task -> {
+                    task.map(ON_B).merge("k", counts);
+                    return CompletableFuture.completedFuture(null);
+                })))
+                .toList();
+        runs.forEach(run -> assertReturns(run, total));
+        assertReturns(
+                raw(clientOf(c), "claim", 6, 0, true, 0, "late", 1000, 1, false, null, ON_B, "k"), List.of(total));
     }
 
     @Test
