@@ -3,7 +3,6 @@ package io.muster.client.engine.transport;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
-import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -15,10 +14,9 @@ final class UnfinishedFrame {
     /** Answers of one shape differ by a few bytes, and should fit the same array. */
     private static final int SLACK_BYTES = 64;
 
+    private static final int MOST_SPARE_BYTES = 2 << 20;
     private static final int MOST_SPARES = 4;
-
-    /** Weak, so that they take no room from the program, however long they are. */
-    private static final ThreadLocal<Deque<WeakReference<byte[]>>> SPARES = ThreadLocal.withInitial(ArrayDeque::new);
+    private static final ThreadLocal<Deque<byte[]>> SPARES = ThreadLocal.withInitial(ArrayDeque::new);
 
     private final int mostBytes;
     private byte[] bytes = new byte[Integer.BYTES];
@@ -65,10 +63,9 @@ final class UnfinishedFrame {
 
     /** Once it has been read. */
     void release() {
-        Deque<WeakReference<byte[]>> spares = SPARES.get();
-        spares.push(new WeakReference<>(bytes));
-        if (spares.size() > MOST_SPARES) {
-            spares.removeLast();
+        Deque<byte[]> spares = SPARES.get();
+        if (bytes.length <= MOST_SPARE_BYTES && spares.size() < MOST_SPARES) {
+            spares.push(bytes);
         }
     }
 
@@ -82,8 +79,7 @@ final class UnfinishedFrame {
     }
 
     private static byte[] arrayFor(int size) {
-        WeakReference<byte[]> kept = SPARES.get().poll();
-        byte[] spare = kept == null ? null : kept.get();
+        byte[] spare = SPARES.get().poll();
         try {
             return spare != null && spare.length >= size ? spare : new byte[size + SLACK_BYTES];
         } catch (OutOfMemoryError e) {
