@@ -1,6 +1,8 @@
 import asyncio
+import gc
 import signal
 import time
+import weakref
 from array import array
 from concurrent.futures import ThreadPoolExecutor
 
@@ -170,6 +172,18 @@ def test_a_run_returns_the_key_that_it_was_asked_to_get(run, name, size):
         assert tasks.run(lambda task: (body(task), task.leave()), then_get=("model", "last")) is None
         assert tasks.run(body, then_get=("model", "last")) == bytes([2]) * size
         assert tasks.run(body, then_get=("model", "none")) is None
+
+
+def test_a_total_that_came_with_the_news_is_freed_without_the_collector(client):
+    def body(task):
+        task.map("sums").merge("k", array("q", range(100_000)))
+
+    gc.disable()
+    try:
+        total = weakref.ref(client.tasks("t", 1).run(body, then_get=("sums", "k")))
+        assert total() is None
+    finally:
+        gc.enable()
 
 
 def test_a_worker_begins_with_the_tasks_of_its_last_set(client, run):

@@ -170,7 +170,7 @@ class Tasks(SharedObject[Form]):
     def _final_value(self, loop: Loop, then_get: tuple[str, str] | None) -> tuple[Any, Request[Any] | None]:
         """Or else the read for it. Nothing may run after that, or a signal there would make a repeat read again."""
         if loop.worker.final_value:
-            return loop.worker.final_value[0], None
+            return loop.worker.final_value.pop(), None  # Only the collector frees the loop, and the value may be long.
         if then_get is None or not loop.worker.all_done:
             return None, None
         return None, Map(self, "map", then_get[0])._request("read", "get", then_get[1])
