@@ -4,7 +4,7 @@ A forest's team spends its rounds on levels in which every task merges one long 
 was 40 ms. **It is missed:** Python workers take 42 ms and Java workers 70. Rounds of 6,000 workers with 256 KiB were timed, and nothing was tried for them.
 
 `bench/Level.java` merges int32 values that do not pack. `python/bench/rounds.py level` merges int64 counts, which pack to an eighth, and their total to a quarter.
-Both remove an old total in each level, as the forest does. Three nodes had four cores each, and the workers 16 others. Each run had 15 to 50 timed levels on young nodes,
+Both remove an old total in each level, as the forest does. Three nodes had four cores each, and the workers 16 others. Each run had 15 to 52 timed levels on young nodes,
 which may be why release 0.6.0 took 78 ms here, where an earlier trace found 61.
 
 | Medians in ms, three alternating runs | 0.6.0 | Now |
@@ -60,6 +60,9 @@ No step has over a third. On a busy machine, `perf` gave the node threads 26% of
 A total of 192 KiB or more used to be left to ordinary reads, since those are paced. But each home learned its length only by reading it. It fetched the total,
 copied it twice and threw it away, and its workers then read it again. Now it copies it once, and its relays send that at the pace of other bulk. The copy takes room in the
 home's window. If there is none to spare, or the total passes 16 MiB, workers read it themselves as before. No message or log entry has changed, so it needs no new version.
+
+A Python worker's CPU for a level rose with that change, from 7 ms to 10 or more at 8 MiB. Its loop, which only the collector frees, kept the total, so each level probably needed fresh pages.
+The loop now lets go of it. That was found last, and the figures here are from before it.
 
 Making a kernel file cost about as much as seven sends, and 32 workers give a relay three or four readers. So most files served one reader.
 
