@@ -54,7 +54,7 @@ No step has over a third. On a busy machine, `perf` gave the node threads 26% of
 |---|---|---|
 | A long total goes with the news that the set is done | Java 0.95, 0.99, 0.79. Python 0.90, 0.94, 0.81, and at 8 MiB 0.97, 0.93, 0.90. | Yes |
 | A relay makes a kernel file for its ninth reader, and not its fourth | Java 0.98, 0.99, 0.96. From the first reader to the last, 2 to 4 ms less. | Yes |
-| The Java client reuses the arrays of frames over 2 MiB (COMMIT) | 1.02, 0.99 | No |
+| The Java client reuses the arrays of frames over 2 MiB (39cad3a4) | 1.02, 0.99 | No |
 | A sum's blocks are added and encoded on several cores | Python at 8 MiB 0.96, 0.88, 0.88, but at 2 MiB 1.25, 1.09, 1.03. Java 1.08, 1.08, 1.12. | No |
 
 A total of 192 KiB or more used to be left to ordinary reads, since those are paced. But each home learned its length only by reading it. It fetched the total,
