@@ -187,6 +187,18 @@ class HousekeeperTest {
         third.forEach(node -> node.side = 0);
         cluster.runUntilHealthy();
 
+        assertThatAMassRestartMovesNothing(cluster);
+    }
+
+    @Test
+    void aMassRestartOfThreeZonesIsNotTakenForADeadZone() {
+        FakeCluster cluster = new FakeCluster(24, 3, 1);
+        cluster.run(2_000);
+
+        assertThatAMassRestartMovesNothing(cluster);
+    }
+
+    private static void assertThatAMassRestartMovesNothing(FakeCluster cluster) {
         cluster.nodes.values().forEach(node -> node.up = false);
         for (FakeNode node : cluster.nodes.values()) {
             cluster.run(5_000);
