@@ -4,17 +4,18 @@ import hashlib
 import signal
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import fsspec
 import numpy
 import pandas
 import pytest
-from conftest import output_of, python
+from conftest import eventually, fill_quota, output_of, python
 from drawn_forests import counted, drawn_forest, nodes_of, on_threads, with_codes
 
 import muster
 import muster.worker
-from muster._forest import retries, shelf
+from muster._forest import retries, shelf, table
 from muster._run import storage
 from muster._tasks.teams import Team
 from muster._teams import members, subtrees, tops
@@ -238,6 +239,28 @@ def test_storage_that_fails_is_tried_again_or_leaves_the_finished_work(
     with on_threads(1, name, storage=tmp_path) as night:
         assert fitted(lake, night) == expected
     assert (left[0], grafts[None]) == (0, 6)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("step", [(table.Table, "grow"), (Plan, "load"), (subtrees, "move")])
+def test_workers_wait_for_room_that_runs_out_while_the_trees_grow(run, lake, expected, monkeypatch, step):
+    ballast, take_step = [], getattr(*step)
+
+    def fill_first(*arguments):
+        if not ballast:
+            ballast.append(fill_quota(night))
+        return take_step(*arguments)
+
+    if step[0] is not table.Table:
+        lay_out(monkeypatch, Layout(1, 2, 3, 3, 5000))
+    monkeypatch.setattr(*step, fill_first)
+    with on_threads() as night, ThreadPoolExecutor() as pool:
+        fitting = pool.submit(fitted, lake, night)
+        eventually(lambda: ballast)
+        assert not wait([fitting], timeout=2).done
+        ballast[0].delete()
+        night.client.namespaces.set_quota(night.namespace, 1 << 30)
+        assert fitting.result() == expected
 
 
 DRIVER = """
