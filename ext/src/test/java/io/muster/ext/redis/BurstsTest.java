@@ -78,6 +78,8 @@ class BurstsTest {
             List.of("large", 1),
             List.of("large", 1, 2),
             List.of(1, 1, 1000),
+            List.of(1, 1, 1000, false),
+            List.of(new long[] {0}),
             List.of(1, new long[] {0}),
             List.of(1, 1, new long[] {0}),
             List.of(1, 1, 1, 1, 1, 1, 1, new long[] {0}),
@@ -129,7 +131,7 @@ class BurstsTest {
                     || type.equals("checkpoint");
             checkBurst(saved, call, ungranted, method + shape);
         }
-        assertThat(takenAny).as("some shape suits the method").isTrue();
+        assertThat(takenAny).as("some shape suits %s %s", type, method).isTrue();
     }
 
     @ParameterizedTest
