@@ -1,10 +1,12 @@
 """Teams, handing work back, and tiny tasks that finish together. The simulator's stories say when a part moves."""
 
 import asyncio
+import math
 import threading
 from array import array
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from unittest.mock import Mock
 
 import pytest
 from conftest import eventually
@@ -198,6 +200,30 @@ def test_tiny_tasks_that_are_sent_behind_a_long_one_log_no_error(run, finishes, 
             lambda task: task.index == 1 and eventually(has_renewed_since.is_set)
         )
     assert not caplog.records
+
+
+def test_copies_of_tiny_tasks_that_go_unanswered_grow_rare(monkeypatch):
+    now = 0
+    monkeypatch.setattr(unsent, "monotonic", lambda: now)
+    waiting = unsent.Unsent(1, Mock(), lambda: False)
+    waiting.add(0, [], 0)
+    sent_at = []
+    for now in range(1, 100):
+        sent_at += [now] if waiting.renewal() else []
+    assert sent_at == [1, 2, 4, 8, 16, 32, 64]
+
+
+def test_no_copy_is_made_of_tiny_tasks_that_their_worker_is_sending(client, finishes, monkeypatch):
+    def request(waiting):
+        monkeypatch.setattr(unsent, "monotonic", lambda: math.inf)
+        monkeypatch.setattr(unsent.Unsent, "request", real)
+        copies.append(waiting.renewal())
+        return real(waiting)
+
+    copies, real = [], unsent.Unsent.request
+    monkeypatch.setattr(unsent.Unsent, "request", request)
+    client.tasks("t", 3, batch=3, overlap=True, lease=HOUR).run(lambda task: task.counter("c").add())
+    assert copies == [None]
 
 
 def test_a_refused_write_among_tiny_tasks_aborts_their_set(client, finishes):

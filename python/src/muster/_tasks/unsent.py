@@ -19,7 +19,9 @@ _LONGEST_WAIT = 0.02
 class Unsent:
     """The renewals' thread takes it for a holder, and sends a copy of whatever waits behind a long task.
 
-    Sending an attempt twice does no harm, so the two threads need not agree on who sends it.
+    An attempt counts once however often it is sent, so the two threads need not agree on who sends it. But a node
+    stages every copy, and this thread cannot wait long for an answer. So each copy that gets none doubles the pause
+    before the next.
     """
 
     def __init__(self, period: float, finishing: Callable[..., Request[Any]], is_left: Callable[[], bool]) -> None:
@@ -29,12 +31,20 @@ class Unsent:
         self.attempts: dict[int, list[bytes]] = {}
         #: Whether another worker has won one of them.
         self.was_beaten = False
+        #: Whether the worker's own thread is sending them.
+        self.is_being_sent = False
         self._finishing = finishing
         self._bytes = 0
         self._since = monotonic()
+        self._expect_copy()
 
     def begin(self) -> None:
         self._bytes, self._since, self.was_beaten = 0, monotonic(), False
+        self._expect_copy()
+
+    def _expect_copy(self) -> None:
+        self._pause = self.period / 2
+        self._copy_at = monotonic() + self._pause
 
     def takes(self, size: int) -> bool:
         return size < _TINY_BYTES
@@ -56,13 +66,16 @@ class Unsent:
             self.was_beaten |= any(task < 0 for task in not_won)
             for index in sent.keys() - not_won:
                 self.attempts.pop(index, None)
+            self._expect_copy()
             return result is None
 
         return self._finishing(*(each for attempt in sent.items() for each in attempt)).then(settle)
 
     def renewal(self) -> Request[Any] | None:
-        if not self.attempts or monotonic() - self._since < self.period / 2:
+        if not self.attempts or self.is_being_sent or monotonic() < self._copy_at:
             return None
+        self._pause *= 2
+        self._copy_at = monotonic() + self._pause
         request = self.request()
         request.options = Options(deadline=self.pace.deadline())
         return request.then(lambda _: False)

@@ -210,6 +210,7 @@ class Worker:
             return
         bounded = self._within_lease if leaves else lambda request: request
         try:
+            unsent.is_being_sent = True
             before = None
             while (left := len(unsent.attempts)) and left != before:
                 before = left
@@ -226,6 +227,8 @@ class Worker:
             if error.status in (Status.FULL, Status.NO_ROOM):  # An earlier copy may count.
                 raise OutcomeUnknownError(Status.FULL, error.message) from None
             raise
+        finally:
+            unsent.is_being_sent = False
         self._beaten = unsent.was_beaten or self._grants == self._ended_grant
         unsent.begin()
 

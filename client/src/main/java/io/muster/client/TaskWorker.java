@@ -69,7 +69,7 @@ final class TaskWorker {
     /** Whether a team's level takes it for a holder of parts. */
     private volatile boolean isSeated;
 
-    private volatile boolean isSendingBehind;
+    private volatile CompletableFuture<?> copyBehindLongTask = completedFuture(true);
     private volatile @Nullable Task current;
     private volatile HeldTasks.@Nullable Failure error;
     private volatile @Nullable CompletableFuture<?> underWay;
@@ -238,7 +238,9 @@ final class TaskWorker {
             task.giveUp();
         }
         caller.engine().heartbeats().stop(sendingBehindLongTask);
-        return CompletableFuture.allOf(sendCopyOfUnsent(), held.release(error, isSeated && !allDone));
+        copyBehindLongTask.cancel(false);
+        return CompletableFuture.allOf(
+                sendCopyOfUnsent(caller.withDeadline(terms.lease)), held.release(error, isSeated && !allDone));
     }
 
     /** A rerun ends in either of these ways again. One that left the set unfinished must match one that never began it. */
@@ -433,25 +435,33 @@ final class TaskWorker {
         return all.thenRun(held::onSent);
     }
 
-    /** The long task may be waiting for their writes. */
+    /**
+     * The long task may be waiting for their writes. A node stages every copy that it gets, so one has no deadline, and
+     * the next waits for its answer.
+     */
     private void sendBehindLongTask() {
-        if (stopped.get()) { // A grant has crossed its stop.
+        if (current != null
+                && copyBehindLongTask.isDone()
+                && unsent.haveWaited(renewalPeriod().toNanos() / 2)) {
+            copyBehindLongTask = sendCopyOfUnsent(caller);
+        }
+        if (stopped.get()) { // A grant or that copy has crossed its stop.
             caller.engine().heartbeats().stop(sendingBehindLongTask);
-        } else if (!isSendingBehind && unsent.haveWaited(renewalPeriod().toNanos() / 2)) {
-            isSendingBehind = true;
-            sendCopyOfUnsent().whenComplete((result, failure) -> isSendingBehind = false);
+            copyBehindLongTask.cancel(false);
         }
     }
 
-    private CompletableFuture<?> sendCopyOfUnsent() {
+    /** Cancelling what it returns gives the call up. */
+    private CompletableFuture<?> sendCopyOfUnsent(Caller via) {
         Map<Integer, List<TaskWrite>> sent = unsent.copy();
         if (sent.isEmpty()) {
             return completedFuture(this);
         }
-        Request<Object> copy =
-                loopCallVia(caller.withDeadline(terms.lease), "finish-all", UnsentTasks.asArguments(sent));
+        Request<Object> copy = loopCallVia(via, "finish-all", UnsentTasks.asArguments(sent));
         caller.engine().submitPaced(copy);
-        return copy.thenAccept(result -> unsent.settle(sent.keySet(), result));
+        CompletableFuture<?> settled = copy.thenAccept(result -> unsent.settle(sent.keySet(), result));
+        settled.whenComplete((result, failure) -> copy.cancel(false));
+        return settled;
     }
 
     /** Before the level can end, so that the next does not wait for its parts. */

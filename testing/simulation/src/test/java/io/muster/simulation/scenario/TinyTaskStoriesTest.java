@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Task;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With overlap, a batch's tiny tasks finish in one call. */
 class TinyTaskStoriesTest extends TaskStory {
@@ -94,6 +97,34 @@ class TinyTaskStoriesTest extends TaskStory {
         worker.process().after(0, () -> longTask.complete(true));
         assertAllSucceed(List.of(run));
         assertThat(sum()).isEqualTo((long) COUNT);
+    }
+
+    /** A node stages every copy, and one at a time once it is short of room, so a flood of them would hold it up for minutes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClusterThatIsSlowToAnswerIsSentThemOnce(boolean behindLongTask) {
+        raise();
+        SimulatedClient worker = clientOnlyOf(c);
+        List<byte[]> calls = new ArrayList<>();
+        worker.afterSending(frame -> {
+            if (new String(frame, ISO_8859_1).contains("finish-all")) {
+                calls.add(frame);
+            }
+        });
+        CompletableFuture<Object> last = new CompletableFuture<>();
+        Answer run =
+                worker.follow(tasksOf(worker, 3).inBatchesOf(3).overlapping().runAsync(task -> {
+                    count(task);
+                    cluster.machines().forEach(machine -> machine.drive().slowBy(400 * MILLISECOND));
+                    return task.index() == 2 && behindLongTask ? last : CompletableFuture.completedFuture(null);
+                }));
+        world.runFor(SECOND);
+        assertThat(run.isGiven()).isFalse();
+        assertThat(calls).hasSize(1);
+
+        worker.process().after(0, () -> last.complete(true));
+        assertAllSucceed(List.of(run));
+        assertThat(sum()).isEqualTo(3L);
     }
 
     @Test
