@@ -23,6 +23,7 @@ import io.muster.cli.data.DeployCommand;
 import io.muster.cli.data.ExplainCommand;
 import io.muster.cli.data.NamespaceCommand;
 import io.muster.cli.data.ObjectsCommand;
+import io.muster.cli.data.RunsCommand;
 import io.muster.cli.data.TasksCommand;
 import io.muster.cli.data.TypesCommand;
 import io.muster.cli.data.UsageCommand;
@@ -85,6 +86,7 @@ public final class MusterCommand {
             UsageCommand.class,
             ObjectsCommand.class,
             BarriersCommand.class,
+            RunsCommand.class,
             ExplainCommand.class,
             SecureCommand.class,
             InitCommand.class,

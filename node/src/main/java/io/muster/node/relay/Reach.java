@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class Reach {
     private static final byte[] NAMESPACES_TYPE = SystemTypes.NAMESPACES.getBytes(StandardCharsets.UTF_8);
     private static final Set<String> NAME_LOOKUPS = Set.of("find", "resolve");
-    private static final Set<String> READ_BY_MONITORS = Set.of("find", "list", "limits", "explain");
+    private static final Set<String> READ_BY_MONITORS =
+            Set.of("find", "list", "limits", "explain", SystemTypes.RUNS, SystemTypes.RUN_REPORT);
+    private static final Set<String> LISTINGS = Set.of("list", "limits", SystemTypes.RUNS);
+    private static final Set<String> ON_RUNS_RECORD = Set.of(SystemTypes.NOTE_RUN, SystemTypes.RUN_REPORT);
 
     private Reach() {}
 
@@ -61,8 +64,7 @@ final class Reach {
 
     /** Of the directory's methods for clients, all others begin with a namespace's name. */
     static boolean listsNamespaces(CallView call) {
-        String method = call.method().toString();
-        return isAboutNamespaces(call) && (method.equals("list") || method.equals("limits"));
+        return isAboutNamespaces(call) && LISTINGS.contains(call.method().toString());
     }
 
     /** The first argument, or an empty name, which no namespace has. */
@@ -75,10 +77,19 @@ final class Reach {
         if (isInNamespace(call)) {
             return call.namespace() == run.generation();
         }
-        return call.isRead()
-                && isAboutNamespaces(call)
-                && NAME_LOOKUPS.contains(call.method().toString())
-                && run.name().equals(nameIn(call));
+        if (!isAboutNamespaces(call) || !run.name().equals(nameIn(call))) {
+            return false;
+        }
+        String method = call.method().toString();
+        return ON_RUNS_RECORD.contains(method)
+                ? hasGenerationAfterName(call, run.generation())
+                : call.isRead() && NAME_LOOKUPS.contains(method);
+    }
+
+    private static boolean hasGenerationAfterName(CallView call, long generation) {
+        ByteReader arguments = call.arguments();
+        Values.readFlat(arguments);
+        return arguments.hasMore() && Values.readFlat(arguments) instanceof Long given && given == generation;
     }
 
     private static boolean mayBeFor(String prefix, CallView call) {

@@ -73,8 +73,10 @@ final class TenantDesk {
             afterListing(new Waiter(stuck, () -> verdict.accept(takePlace(name, prefix) ? null : refusal), verdict));
         } else if (call.method().toString().equals("list")) {
             ask("list", stuck, verdict, all -> ownOf((Map<?, ?>) all, prefix));
+        } else if (call.method().toString().equals("limits")) {
+            ask("limits", stuck, verdict, rows -> withTenantsQuota(ownOf((List<?>) rows, prefix), prefix));
         } else {
-            ask("limits", stuck, verdict, rows -> ownOf((List<?>) rows, prefix));
+            ask(SystemTypes.RUNS, stuck, verdict, rows -> ownOf((List<?>) rows, prefix));
         }
     }
 
@@ -155,10 +157,10 @@ final class TenantDesk {
                                 : result));
     }
 
-    /** Only a logged call brings the directory's clock up to date, which the times left need. */
+    /** Only a logged call brings the directory's clock up to date, which the times left and the runs' states need. */
     private void call(String method, Runnable stuck, Consumer<byte[]> then) {
         SystemCall call = new SystemCall(
-                SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, method, List.of(), method.equals("limits"));
+                SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, method, List.of(), !method.equals("list"));
         port.call(call.write(new ByteWriter()), stuck, result -> {
             Status status = Status.of(result[0]);
             then.accept(status == Status.OK || status == Status.FAILED ? result : NOT_CHECKED);
@@ -171,8 +173,14 @@ final class TenantDesk {
         return own;
     }
 
-    /** A row begins with the name, and ends with the quota or -1. The tenant's stands in if that is less. */
-    private List<?> ownOf(List<?> rows, String prefix) {
+    private static List<?> ownOf(List<?> rows, String prefix) {
+        return rows.stream()
+                .filter(row -> ((String) ((List<?>) row).getFirst()).startsWith(prefix))
+                .toList();
+    }
+
+    /** A row ends with the quota or -1. The tenant's stands in if that is less. */
+    private List<?> withTenantsQuota(List<?> rows, String prefix) {
         long shared = home.quotaOfTenant(prefix);
         List<List<Object>> own = new ArrayList<>();
         for (Object each : rows) {
@@ -181,9 +189,7 @@ final class TenantDesk {
             if (shared < (quota < 0 ? Long.MAX_VALUE : quota)) {
                 row.set(row.size() - 1, shared);
             }
-            if (((String) row.getFirst()).startsWith(prefix)) {
-                own.add(row);
-            }
+            own.add(row);
         }
         return own;
     }

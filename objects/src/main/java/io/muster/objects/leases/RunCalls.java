@@ -22,6 +22,7 @@ import io.muster.protocol.Values;
 import io.muster.protocol.WillCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +72,7 @@ public final class RunCalls extends Lessor {
     private static final long LOOK_FOR_LATE_MILLIS = 250;
     private static final long LONGEST_MILLIS = LeaseCalls.MAX_TERM_MILLIS;
     private static final long LAST_NUMBER = Long.MAX_VALUE / 2;
-    private static final int MOST_CALLS_IN_STATUS = 10_000;
+    private static final int MOST_CALLS_IN_STATUS = 100;
 
     private static final byte[] NO_TIME = Values.result("no time");
     private static final byte[] NO_REPORTS = Values.result(List.of());
@@ -97,6 +98,11 @@ public final class RunCalls extends Lessor {
     private long driver;
     private long lastPut;
     private long deaths;
+
+    /** The time that workers have had their seats, up to {@link #billedUntil}. */
+    private long workerMillis;
+
+    private long billedUntil;
 
     /** 0 if there is none. */
     private long callLimitMillis;
@@ -197,6 +203,10 @@ public final class RunCalls extends Lessor {
         } else if (successor > driver) {
             dismissDriver(call);
             reports.forgetDriversBefore(firstKept);
+            if (successor - 1 <= firstKept) { // It carries on no earlier driver's work.
+                bill(call.now());
+                deaths = workerMillis = 0;
+            }
             driver = successor;
             callLimitMillis = limit;
             duplicates = wantsDuplicates;
@@ -383,6 +393,7 @@ public final class RunCalls extends Lessor {
         long waiter = isStandIn || hasCallsToGive() ? NOT_WAITING : call.park();
         WorkerSeat seat = seats.get(lease);
         if (seat == null) {
+            bill(call.now());
             seat = keep(new WorkerSeat(lease, wish.worker));
             call.chargeUnforeseen(WorkerSeat.heapBytesOf(wish.worker));
         }
@@ -447,6 +458,7 @@ public final class RunCalls extends Lessor {
 
     /** A worker that leaves in good order holds no call by then. Any of a batch's calls may have killed it, so none is blamed. */
     private void vacate(LeaseEntry lease, Context context) {
+        bill(context.now());
         WorkerSeat seat = seats.remove(lease.number());
         if (seat == null) {
             return;
@@ -516,7 +528,10 @@ public final class RunCalls extends Lessor {
     }
 
     private Map<String, Object> status(long now) {
-        List<Map<String, Object>> underWay = seats.values().stream()
+        List<WorkerSeat> working =
+                seats.values().stream().filter(seat -> !seat.held.isEmpty()).toList();
+        List<Map<String, Object>> underWay = working.stream()
+                .sorted(Comparator.comparingLong(seat -> seat.heldSince))
                 .flatMap(seat -> line.findAll(seat.held).stream()
                         .limit(1)
                         .map(call -> Map.<String, Object>of(
@@ -524,12 +539,32 @@ public final class RunCalls extends Lessor {
                 .limit(MOST_CALLS_IN_STATUS)
                 .toList();
         return Map.of(
-                "driver", driver,
-                "submitted", lastPut,
-                "waiting", line.waiting(),
-                "workers", seats.size(),
-                "deaths", deaths,
-                "calls", underWay);
+                "driver",
+                driver,
+                "submitted",
+                lastPut,
+                "waiting",
+                line.waiting(),
+                "workers",
+                seats.size(),
+                "working",
+                working.size(),
+                "deaths",
+                deaths,
+                "worker_millis",
+                workerMillisAt(now),
+                "calls",
+                underWay);
+    }
+
+    /** It comes before a worker joins or leaves. */
+    private void bill(long now) {
+        workerMillis = workerMillisAt(now);
+        billedUntil = now;
+    }
+
+    private long workerMillisAt(long now) {
+        return workerMillis + seats.size() * Math.max(0, now - billedUntil);
     }
 
     private WorkerSeat keep(WorkerSeat seat) {
@@ -553,6 +588,7 @@ public final class RunCalls extends Lessor {
     @Override
     public void shiftTimes(long millis) {
         super.shiftTimes(millis);
+        billedUntil += millis;
         seats.values().forEach(seat -> seat.shiftTimes(millis));
     }
 
@@ -578,6 +614,7 @@ public final class RunCalls extends Lessor {
     public Saved save() {
         ByteWriter terms = new ByteWriter().varint(driver).varint(lastPut).varint(deaths);
         terms.varint(callLimitMillis).bool(duplicates).varint(lookedForLateAt).signed(collector);
+        terms.signed(workerMillis).signed(billedUntil);
         RecordRuns records =
                 leases.save().add(TERMS, terms.varint(reports.lastSerial).varint(reports.collected));
         line.saveTo(records, FUNCTION, CALL);
@@ -610,6 +647,8 @@ public final class RunCalls extends Lessor {
         duplicates = in.bool();
         lookedForLateAt = in.varint();
         collector = in.signed();
+        workerMillis = in.signed();
+        billedUntil = in.signed();
         reports.lastSerial = in.varint();
         reports.collected = in.varint();
     }

@@ -220,6 +220,45 @@ class RunCallsTest {
     }
 
     @Test
+    void theStatusHasTheOldestCallsHoweverManyTheWorkers() {
+        submit(150);
+        for (int worker = 0; worker < 150; worker++) {
+            new Worker().take();
+            host.advance(1);
+        }
+        assertThat(status().get("working")).isEqualTo(150L);
+        assertThat((List<?>) status().get("calls"))
+                .hasSize(100)
+                .extracting("millis")
+                .startsWith(150L)
+                .endsWith(51L);
+    }
+
+    @Test
+    void workersAreBilledWhileTheyHaveSeatsUntilARunBeginsAnew() {
+        submit(1);
+        Worker ada = new Worker();
+        ada.take();
+        host.advance(1000);
+        new Worker().ask();
+        host.advance(500);
+        ada.die();
+        host.advance(200);
+        open(0, false);
+        assertThat(List.of(status().get("worker_millis"), status().get("deaths")))
+                .isEqualTo(List.of(2200L, 1L));
+        host.call("open", 1001, 1000, 0, false);
+        host.advance(30);
+        assertThat(List.of(status().get("worker_millis"), status().get("deaths")))
+                .isEqualTo(List.of(30L, 0L));
+    }
+
+    private Map<?, ?> status() {
+        host.reload();
+        return (Map<?, ?>) host.call("status");
+    }
+
+    @Test
     void workersWaitForADriverThatIsFarBehind() {
         submit(20);
         Worker ada = new Worker();

@@ -66,7 +66,13 @@ final class NamespaceDirectory implements LiveObject {
                             Map.entry(DROPPED, UPDATES),
                             Map.entry(SystemTypes.ADOPT, UPDATES),
                             Map.entry(SystemTypes.RECONCILE, UPDATES)))
-            .withMethodsSince(7, Map.of(WATCH, UPDATES));
+            .withMethodsSince(
+                    7,
+                    Map.ofEntries(
+                            Map.entry(WATCH, UPDATES),
+                            Map.entry(SystemTypes.NOTE_RUN, UPDATES),
+                            Map.entry(SystemTypes.RUNS, READS),
+                            Map.entry(SystemTypes.RUN_REPORT, READS)));
 
     /** A quota that has been taken away. It is still watched, in case a group hears late that it was passed. */
     static final long LIFTED = Long.MAX_VALUE;
@@ -89,6 +95,9 @@ final class NamespaceDirectory implements LiveObject {
     /** Likewise, for the last era and the known generations, unless those are all up to the last. */
     private static final long KNOWN = Long.MAX_VALUE - 1;
 
+    /** Likewise, for the runs' records, which only version 7 has. */
+    private static final long RECORDS = Long.MAX_VALUE - 2;
+
     /** A drop under way, and the calls that wait for it, the one that caused it first. */
     private static final class Drop {
         final List<Long> waiters = new ArrayList<>();
@@ -107,6 +116,7 @@ final class NamespaceDirectory implements LiveObject {
     private final Map<Long, Long> quotas = new TreeMap<>();
     private final DroppedNames droppedNames = new DroppedNames();
     private final RunHistories histories = new RunHistories();
+    private final RunRecords records = new RunRecords();
 
     /** The generations that have ever had a name here. */
     private IntervalSet known = new IntervalSet();
@@ -136,6 +146,9 @@ final class NamespaceDirectory implements LiveObject {
             case "limits" -> limits(in, call);
             case "explain" -> explain(in, call);
             case SystemTypes.NOTE_ROUNDS -> noteRounds(in, call);
+            case SystemTypes.NOTE_RUN -> records.note(in, call, this::exists);
+            case SystemTypes.RUNS -> records.list(in, call);
+            case SystemTypes.RUN_REPORT -> records.report(in, call);
             case "extend" -> extend(in, call);
             case "set-quota" -> setQuota(in, call);
             case PENDING ->
@@ -169,6 +182,7 @@ final class NamespaceDirectory implements LiveObject {
     @Override
     public void shiftTimes(long millis) {
         histories.shiftTimes(millis);
+        records.shiftTimes(millis);
         for (Namespace old : List.copyOf(byName.values())) {
             boolean endless = old.expiresAt() == NEVER || old.expiresAt() >= NEVER - Math.max(0, millis);
             put(new Namespace(old.name(), old.generation(), endless ? NEVER : Math.max(0, old.expiresAt() + millis)));
@@ -193,6 +207,9 @@ final class NamespaceDirectory implements LiveObject {
         }
         if (!histories.isEmpty()) {
             histories.write(saved.varint(HISTORIES));
+        }
+        if (!records.isEmpty()) {
+            records.write(saved.varint(RECORDS));
         }
         return out -> {
             out.raw(saved.array(), 0, saved.size());
@@ -223,6 +240,8 @@ final class NamespaceDirectory implements LiveObject {
                 known.restore(part);
             } else if (generation == HISTORIES) {
                 histories.restore(part);
+            } else if (generation == RECORDS) {
+                records.restore(part);
             } else {
                 quotas.put(generation, part.varint());
             }
@@ -231,7 +250,15 @@ final class NamespaceDirectory implements LiveObject {
 
     @Override
     public long bytes() {
-        return BYTES_PER_NAMESPACE * (1L + byName.size() + drops.size()) + droppedNames.bytes() + histories.bytes();
+        return BYTES_PER_NAMESPACE * (1L + byName.size() + drops.size())
+                + droppedNames.bytes()
+                + histories.bytes()
+                + records.bytes();
+    }
+
+    private boolean exists(String name, long generation) {
+        Namespace found = byName.get(name);
+        return found != null && found.generation() == generation;
     }
 
     /** A worker resolves its namespace's name, which must not lead it from one run into the next. */
@@ -434,6 +461,7 @@ final class NamespaceDirectory implements LiveObject {
             if (generations.contains(namespace.generation())) {
                 byName.remove(namespace.name());
                 byExpiry.remove(namespace);
+                records.onDropped(namespace.generation(), call.now());
                 if (call.rules().keepsRunHistories()) {
                     histories.onDropped(namespace.generation(), namespace.name(), call.now());
                 }

@@ -16,6 +16,12 @@ public final class SystemTypes {
     /** Of {@code $namespaces}, given some runs' slowest rounds. */
     public static final String NOTE_ROUNDS = "$note-rounds";
 
+    /** Of {@code $namespaces}: a driver's report on its run, the list of runs, and the reading of one report. */
+    public static final String NOTE_RUN = "note-run";
+
+    public static final String RUNS = "runs";
+    public static final String RUN_REPORT = "run-report";
+
     public static final String CLUSTER = "$cluster";
     public static final String CLUSTER_OBJECT = "cluster";
     public static final String NAMESPACES = "$namespaces";

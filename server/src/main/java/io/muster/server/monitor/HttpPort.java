@@ -119,7 +119,7 @@ public final class HttpPort {
         return switch (path) {
             case "/" -> resource("status.html", "text/html");
             case "/status.css" -> resource("status.css", "text/css");
-            case "/status.js", "/work.js", "/parts.js" -> resource(path.substring(1), "text/javascript");
+            case "/status.js", "/work.js", "/runs.js", "/parts.js" -> resource(path.substring(1), "text/javascript");
             case "/status.json" -> status(uri);
             default -> text(NOT_FOUND, "try /, /metrics, /health or /ready");
         };

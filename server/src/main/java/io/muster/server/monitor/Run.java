@@ -91,10 +91,11 @@ record Run(
 
     /** The page warns of those that are over their quotas, whatever its reader searches for. */
     boolean isShownFor(String search) {
-        return overQuota
-                || Objects.requireNonNullElse(name, "")
-                        .toLowerCase(Locale.ROOT)
-                        .contains(search.toLowerCase(Locale.ROOT));
+        return overQuota || isFoundBy(search, Objects.requireNonNullElse(name, ""));
+    }
+
+    static boolean isFoundBy(String search, String name) {
+        return name.toLowerCase(Locale.ROOT).contains(search.toLowerCase(Locale.ROOT));
     }
 
     /** Coarse, so that busy runs do not change places at every refresh. */

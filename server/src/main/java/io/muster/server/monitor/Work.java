@@ -4,6 +4,7 @@ import io.muster.client.Muster;
 import io.muster.client.NamespaceLimits;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.GroupPlacement;
+import io.muster.protocol.Versions;
 import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,15 +14,19 @@ import org.jspecify.annotations.Nullable;
  * What the cluster's runs are doing, as far as its groups answer.
  *
  * @param runs null if the directory did not answer
+ * @param watched Python's runs, or null likewise
  * @param whole whether every group said who waits
  */
 record Work(
         @Nullable Cut<Run> runs,
+        @Nullable Cut<WatchedRun> watched,
         Cut<Waiting.Barrier> barriers,
         Cut<Waiting.Tasks> tasks,
         Cut<Waiting.Other> others,
         long unlisted,
         boolean whole) {
+    private static final int MOST_WATCHED = 20;
+
     /** The first rows of a list, and how many more it has. */
     record Cut<T>(List<T> rows, int more) {
         private static final int ROWS = 100;
@@ -43,6 +48,24 @@ record Work(
         return new Cut<>(asked.stream().map(CompletableFuture::join).toList(), runs.more);
     }
 
+    private static CompletableFuture<Cut<WatchedRun>> watched(Muster muster, ClusterMap map, String search) {
+        if (map.clusterVersion() == Versions.PREVIOUS) {
+            return CompletableFuture.completedFuture(Cut.of(List.of()));
+        }
+        return WatchedRun.list(muster).thenCompose(all -> {
+            List<WatchedRun.Listed> found = all.stream()
+                    .filter(run -> Run.isFoundBy(search, run.name()))
+                    .toList();
+            List<CompletableFuture<WatchedRun>> asked = found.stream()
+                    .limit(MOST_WATCHED)
+                    .map(run -> WatchedRun.ask(muster, run))
+                    .toList();
+            return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+                    .thenApply(_ -> new Cut<>(
+                            asked.stream().map(CompletableFuture::join).toList(), found.size() - asked.size()));
+        });
+    }
+
     /** Asks all groups at once, and fills in the namespaces' names by generation. Runs are those whose names hold the search. */
     static Work ask(Muster muster, ClusterMap map, Names names, String search) {
         Ranges ranges = new Ranges(muster);
@@ -52,6 +75,7 @@ record Work(
         CompletableFuture<Ranges.Partial> waits = ranges.readWhatAnswers(groups, "waiting");
         CompletableFuture<Ranges.Partial> usage = ranges.readWhatAnswers(groups, "usage");
         CompletableFuture<Ranges.Partial> rounds = ranges.readWhatAnswers(groups, "rounds");
+        CompletableFuture<Cut<WatchedRun>> watched = watched(muster, map, search);
         List<NamespaceLimits> limits = muster.namespaces()
                 .limitsAsync()
                 .<@Nullable List<NamespaceLimits>>handle((found, _) -> found)
@@ -69,6 +93,7 @@ record Work(
                         .toList();
         return new Work(
                 runs == null ? null : explained(Cut.of(runs), muster),
+                watched.<@Nullable Cut<WatchedRun>>handle((found, _) -> found).join(),
                 Cut.of(waiting.barriers()),
                 Cut.of(waiting.tasks()),
                 Cut.of(waiting.others()),

@@ -1,5 +1,6 @@
 // What the runs are doing: namespaces, tasks and waits.
 import { badge, chart, folded, html, name, note, objectName, part, progress, quiet, show, size, table, time } from "./parts.js";
+import { showWatched } from "./runs.js";
 
 const SHOWN = 8;
 const LINES = 5;
@@ -105,6 +106,7 @@ function showWaits(work, unknown) {
 export function showWork(work) {
   const incomplete = () => (!work.whole && note("Some groups do not answer, so what they hold is unknown."))
     || (work.unlisted > 0 && note(`${work.unlisted} more objects have waiters or tasks than the groups can list.`));
+  showWatched(work.watched);
   showRuns(work.runs);
   showWaits(work, incomplete());
   show("tasks",

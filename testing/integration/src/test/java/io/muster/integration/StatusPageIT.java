@@ -9,6 +9,7 @@ import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -85,6 +86,36 @@ class StatusPageIT {
         browser.await("body", "needs the operator's token");
         open(DESKTOP);
         browser.await("#verdict", "All calls are served");
+    }
+
+    @Test
+    void aRunShowsItsProgressCallsAndErrorsAsTextAndOutlivesItsNamespace() throws Exception {
+        byte[] report = """
+                {"started": 1800000000, "seconds": 754, "drivers": 2, "workers": 8, "working": 6, "idle": 1, "deaths": 3,
+                 "worker_seconds": 5400, "error_count": 12,
+                 "progress": {"phase": "growing trees", "trees": 200, "trees_done": 120, "seconds_left": 480},
+                 "calls": [{"function": "grow@", "worker": "ada:7@", "seconds": 61}],
+                 "errors": [{"function": "load@", "worker": "bob:9@", "at": "2027-01-15T08:03:00Z", "error": "ValueError: @",
+                   "traceback": "Traceback:\\n  File night.py\\nValueError: @", "printed": "row 7 is @"}]}
+                """.replace("@", MARKUP).getBytes(StandardCharsets.UTF_8);
+        Namespace forest = driver.namespaces().create("forest" + MARKUP);
+        open(DESKTOP);
+        browser.await("#watched", "no run in the last week");
+        driver.call("$namespaces", "all", "note-run", forest.name(), forest.generation(), 2, "running", report);
+        assertThat(browser.await("#watched", "forest" + MARKUP + " running"))
+                .contains("2027", "has had 2 drivers", "120 of 200 trees, growing trees, about 8 min 0 s left")
+                .contains("8 asked for, 6 working, 1 idle, 3 dead", "5,400 worker-seconds")
+                .containsPattern("grow" + MARKUP + " ada:7" + MARKUP + " \\d\\d");
+        browser.evaluate("document.querySelector('#watched summary').click()");
+        browser.await("#watched", "File night.py ValueError: " + MARKUP + " .* row 7 is " + MARKUP);
+        assertThat(browser.evaluate("document.images.length").asInt()).isZero();
+        browser.saveScreenshot("status-run.png");
+
+        driver.call("$namespaces", "all", "note-run", forest.name(), forest.generation(), 2, "failed", report);
+        driver.namespaces().drop(forest);
+        assertThat(browser.await("#watched", "failed .* Ended .* after 12 min 34 s"))
+                .contains("row 7 is")
+                .doesNotContain("ada:7", "left");
     }
 
     @Test

@@ -117,6 +117,51 @@ class TenantsIT {
         return all.toString();
     }
 
+    private static void report(Muster as, String name, Namespace run, String state) {
+        as.call("$namespaces", "all", "note-run", name, run.generation(), 1, state, new byte[1]);
+    }
+
+    private static Object reportOf(Muster as, String name, Namespace run) {
+        return as.read("$namespaces", "all", "run-report", name, run.generation());
+    }
+
+    @Test
+    void aRunsRecordIsOnlyForItsTenantItsOwnTokenAndMonitors() throws Exception {
+        try (Muster vision = as("tenant-vision").connect();
+                Muster speech = as("tenant-speech").connect();
+                Muster monitor = as("monitor").connect()) {
+            Namespace earlier = speech.namespaces().create("speech-watched");
+            report(speech, earlier.name(), earlier, "failed");
+            speech.namespaces().drop(earlier);
+            Namespace own = speech.namespaces().create("speech-watched");
+            Namespace theirs = vision.namespaces().create("vision-watched");
+            report(vision, theirs.name(), theirs, "finished");
+            try (Muster worker = withRunToken("tenant-speech", own).connect()) {
+                report(worker, own.name(), own, "cancelled");
+                for (Namespace other : List.of(earlier, theirs)) {
+                    for (String name : List.of(own.name(), other.name())) {
+                        assertRefused(Status.DENIED, () -> report(worker, name, other, "running"));
+                        assertRefused(Status.DENIED, () -> reportOf(worker, name, other));
+                    }
+                }
+                assertRefused(Status.DENIED, () -> worker.call("$namespaces", "all", "runs"));
+            }
+            assertRefused(Status.DENIED, () -> reportOf(speech, theirs.name(), theirs));
+            assertRefused(Status.DENIED, () -> report(speech, theirs.name(), theirs, "running"));
+            assertRefused(Status.FAILED, () -> report(speech, own.name(), theirs, "running"));
+            assertRefused(Status.DENIED, () -> report(monitor, theirs.name(), theirs, "running"));
+            assertThat(reportOf(speech, own.name(), theirs)).isNull();
+
+            assertThat(shellOf("tenant-speech").run("runs").succeeds())
+                    .contains("speech-watched\tcancelled", "speech-watched\tfailed")
+                    .doesNotContain("vision");
+            assertThat(shellOf("monitor").run("runs").succeeds())
+                    .contains("speech-watched\tcancelled", "vision-watched\tfinished");
+            speech.namespaces().drop(own);
+            vision.namespaces().drop(theirs);
+        }
+    }
+
     @Test
     void aTenantNeitherReadsNorDropsAnothersRun() throws Exception {
         try (Muster vision = as("tenant-vision").connect();
