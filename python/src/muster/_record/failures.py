@@ -31,13 +31,12 @@ class Failures:
         self, error: BaseException, function: str = "", worker: str = "", trace: str | None = None, printed: str = ""
     ) -> None:
         """Without a function it is the driver's own. The exception is not kept, since it may hold much."""
-        line = traceback.format_exception_only(type(error), error)[0] if trace is None else _gist_of(trace, error)
         trace = trace or "".join(traceback.format_exception(type(error), error, error.__traceback__))
         failure = {
             "function": showable_end(function, _LONGEST_LINE),
             "worker": showable_end(worker, _LONGEST_LINE),
             "at": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime()),
-            "error": showable_end(line.partition("\n")[0], len(line))[:_LONGEST_LINE],
+            "error": showable_end(_gist_of(trace, error), len(trace))[:_LONGEST_LINE],
             "traceback": showable_end(trace.rstrip(), _LONGEST_TRACEBACK),
             "printed": printed,
         }

@@ -8,13 +8,19 @@ _GROWING = "growing trees"
 
 
 class FitProgress:
-    """The fit's thread changes it, and the run's record reads it."""
+    """The fit's thread changes it in its `with` block, and the run's record reads it."""
 
     def __init__(self, trees: int) -> None:
-        self.phase = "reading"
+        self.phase = "starting"
         self.trees = trees
         self.trees_done = 0
         self._began_growing = self._last_tree_at = 0.0
+
+    def __enter__(self) -> None:
+        self.phase = "reading"
+
+    def __exit__(self, kind: object, *_: object) -> None:
+        self.phase = "done" if kind is None else "stopped"
 
     def begin_growing(self) -> None:
         self._began_growing, self.phase = time.monotonic(), _GROWING

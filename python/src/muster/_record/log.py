@@ -26,7 +26,7 @@ def log_report(name: str, state: str, report: dict[str, Any]) -> None:
     else:
         left = "" if progress["seconds_left"] is None or not is_running else ", about {seconds_left:.0f} s left"
         parts = [("{phase}, {trees_done} of {trees} trees" + left).format(**progress)]
-    workers = "{working} of {workers} workers working, {idle} idle" if is_running else "workers: {workers}"
+    workers = "workers: {workers} asked for" + (", {working} working, {idle} idle" if is_running else "")
     parts.append((workers + "; worker-seconds: {worker_seconds:.0f}; deaths: {deaths}").format(**report))
     parts.append(f"errors: {report['error_count']}")
     if is_running and report["calls"]:

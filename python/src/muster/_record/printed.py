@@ -40,7 +40,7 @@ class Printed:
         for stream in sys.stdout, sys.stderr:
             if not isinstance(getattr(stream, "write", None), _CopyingWrite):
                 with suppress(AttributeError):  # There is no stream, or it takes no attribute.
-                    stream.write = _CopyingWrite(stream.write)  # type: ignore[method-assign,assignment]
+                    stream.write = _CopyingWrite(stream.write)  # type: ignore[method-assign]
         self._writes.clear()
         self._outer = _writes.set(self._writes)
 

@@ -15,6 +15,7 @@ from importlib.machinery import ModuleSpec
 from typing import Any, Callable, NamedTuple
 
 from .._errors import DidNotHappenError, Status, without_secrets
+from .._record.printed import Printed
 from .._run_token import without_signatures
 from .board import Board, patiently, persistently
 from .cache import Cache
@@ -30,6 +31,10 @@ _NO_CODE = Code({})
 
 #: Calls a function with its arguments and keywords.
 Runner = Callable[[Callable[..., Any], tuple[Any, ...], dict[str, Any]], Any]
+
+
+def own_name() -> str:
+    return f"{os.uname().nodename}:{os.getpid()}"
 
 
 class Interruption(BaseException):
@@ -60,6 +65,7 @@ class Attempts:
         self._folder_was_gone = False
         self._classes = Classes()
         self._cache = Cache()
+        self._printed = Printed()
         self._imports = Imports(with_installed=True)
         self._first_modules: set[str] = earlier._first_modules if earlier else set(sys.modules)
         #: The modules that it has refused to import. That may have left the packages that wanted them half imported.
@@ -92,10 +98,11 @@ class Attempts:
         setting, drivers = self._settings[order.setting]
         self._inputs = Store(self._board, setting.storage, self.driver)
         try:
-            self._enter_folders((setting.are_first_folders and self._first_folders) or setting.folders)
-            if order.question and self._has_code(order.question):
-                return Made(Outcome(_NO_CODE.key, []), {})
-            result, code = self._call(order, drivers, run, setting.inline_bytes)
+            with self._printed:
+                self._enter_folders((setting.are_first_folders and self._first_folders) or setting.folders)
+                if order.question and self._has_code(order.question):
+                    return Made(Outcome(_NO_CODE.key, []), {})
+                result, code = self._call(order, drivers, run, setting.inline_bytes)
             self._inputs.require_fitting(result.data)
         except (KeyboardInterrupt, Interruption):
             raise
@@ -115,7 +122,8 @@ class Attempts:
         text = "".join(traceback.format_exception(type(error), error, error.__traceback__))
         sendable = without_secrets(text)[-_LONGEST_TRACEBACK:].encode(errors="backslashreplace").decode()
         failure = self._pickle_failure(error)
-        return Made(Outcome(_NO_CODE.key, failure.parts, sendable), failure.data)
+        outcome = Outcome(_NO_CODE.key, failure.parts, sendable, worker=own_name(), printed=self._printed.last_lines())
+        return Made(outcome, failure.data)
 
     @staticmethod
     def refuse_release() -> Made:

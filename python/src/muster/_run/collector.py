@@ -7,6 +7,7 @@ from concurrent.futures import BrokenExecutor
 from typing import Any, Callable
 
 from .._errors import MusterError, Status
+from .._record.failures import Failures
 from .._release import RELEASE
 from .board import Board
 from .calls import Call, Ending, Ledger
@@ -40,6 +41,7 @@ class Collector:
         self._results = results
         self._inheritance = inheritance
         self._when_idle = when_idle
+        self.failures = Failures()
 
     def collect_some(self) -> None:
         """A request for reports that went just ahead of the next call would hold that up for one commit."""
@@ -69,7 +71,10 @@ class Collector:
             outcome = self._read(packed, kept)
             if (call := self._dispatch.sent.get(number)) is not None:
                 calls.append(call)
-                endings.append(self._ending_of(call, outcome))
+                endings.append(ending := self._ending_of(call, outcome))
+                if ending and ending.failure is not None:
+                    told = (outcome.worker, outcome.traceback, outcome.printed) if isinstance(outcome, Outcome) else ()
+                    self.failures.add(ending.failure, call.name, *told)
         if kept.stored and any(ending and ending.failure is not None for ending in endings):
             self._board.require_latest(self._driver)  # Or it may have failed for the data that a successor cleared.
         self._results.collected = kept.serial

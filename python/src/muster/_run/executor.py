@@ -85,6 +85,7 @@ class Executor(concurrent.futures.Executor):
         self._equal_works: Counter[str] = Counter()
         self._refusal: BaseException | None = None
         self._ended = False
+        self._submitted = 0
         self._ledger = Ledger(inputs)
         self._reuse = Reuse(reuse)
         intake = Intake(board, inputs, lambda: results.kept_bytes)
@@ -135,6 +136,7 @@ class Executor(concurrent.futures.Executor):
         with self._ledger.lock:
             self._require_open()
             self._ledger.enter(call, future)
+            self._submitted += 1
         try:
             if not (call.digest and self._inherits(call)):
                 self._dispatch.add(call)
@@ -193,6 +195,11 @@ class Executor(concurrent.futures.Executor):
 
     def _unfinished(self) -> int:
         return len(self._ledger.futures)
+
+    def _counts(self) -> tuple[int, int]:
+        """Of the calls that have been submitted, and of those that have ended."""
+        with self._ledger.lock:
+            return self._submitted, self._submitted - self._unfinished()
 
     def _end(self, reason: BaseException) -> None:
         """Fails the futures that are left. Their calls may still run, for a later driver."""

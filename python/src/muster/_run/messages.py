@@ -65,6 +65,9 @@ class Outcome(NamedTuple):
     storage: str | None = None
     #: Names its large data.
     attempt: str = ""
+    #: For a failure: where the call was made, and the last lines that it printed.
+    worker: str = ""
+    printed: str = ""
 
 
 def pack(message: tuple[Any, ...]) -> bytes:

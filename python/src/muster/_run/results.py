@@ -40,7 +40,7 @@ class Kept:
         if outcome.attempt:
             large = [part for part in outcome.pickled if not isinstance(part, bytes)]
             self.size += size_of(large)
-            self.stored += (outcome._replace(pickled=large, traceback=None),)
+            self.stored += (outcome._replace(pickled=large, traceback=None, printed=""),)
 
 
 class Results:

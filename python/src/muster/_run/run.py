@@ -23,8 +23,9 @@ from .._fleet.local import LocalFleet
 from .._handle import Blocking
 from .._namespaces import Namespace
 from .._objects import Counter
+from .._record.recorder import Recorder
 from .._release import RELEASE
-from .board import GONE, Board, first_of_generation, last_of_generation, patiently
+from .board import GONE, Board, first_of_generation, follows_unfinished, last_of_generation, patiently
 from .code import current_folders
 from .data import Inputs, Store, clear_before
 from .executor import Executor
@@ -124,6 +125,16 @@ class Run:
             if launch is None
             else LaunchedFleet(self.workers, own_event, self._board, launch)
         )
+        self._record = Recorder(
+            self.client,
+            self.namespace,
+            self._driver,
+            follows_unfinished(self._driver),
+            self.workers,
+            self.executor._collector.failures,
+            self._board.hasty_line.status,
+            self.executor._counts,
+        )
         self._pid = os.getpid()
         self._is_left = False
         self._cancelling = threading.RLock()
@@ -161,13 +172,14 @@ class Run:
             self.executor.shutdown()
             self.executor._end(BrokenExecutor("the run has been closed"))
             self._stop_workers()
+            self._record.end("finished")
             if not self._is_left and patiently(self._end_generation, self._board.drivers):
                 self._take_over(last_of_generation(self._driver) + 1, self._driver)
         except MusterError as error:
             if error.status not in GONE and not self._is_left:
                 raise
         finally:
-            self._leave()
+            self._leave(sys.exc_info()[1])
 
     def cancel(self) -> None:
         """Drops the namespace, which fails the futures and all waiters, and interrupts the workers' calls."""
@@ -175,6 +187,7 @@ class Run:
         try:
             with self._cancelling:
                 self._is_left = True
+                self._record.end("cancelled")
                 self.executor._end(BrokenExecutor("the run has been cancelled"))
                 with suppress(MusterError):
                     folders += [folder for _, folder, _ in self.client.map(self._board.leftovers.name).all().values()]
@@ -196,7 +209,7 @@ class Run:
             return
         if isinstance(error, GeneratorExit):  # Its reader wants no more results.
             self.executor._end(BrokenExecutor("the run has been closed"))
-        self._leave() if _is_failure(error) else self.close()
+        self._leave(error) if _is_failure(error) else self.close()
 
     def __repr__(self) -> str:
         return f"Run({self.namespace.name!r}, workers={self.workers})"
@@ -223,7 +236,9 @@ class Run:
         if self._pid != os.getpid():
             return
         self.executor._reuse.report()
-        if not hasattr(sys, "last_value"):
+        error = getattr(sys, "last_value", None)
+        self._record.end("finished" if error is None else "failed", error)
+        if error is None:
             with suppress(MusterError):
                 self._end_generation(self.client.counter(self._board.drivers.name))
 
@@ -252,10 +267,16 @@ class Run:
             clear_before(self._board, driver)
         return collected
 
-    def _leave(self) -> None:
+    def _leave(self, error: BaseException | None = None) -> None:
         with self._cancelling:  # Another thread's drop must not be cut short.
             self._is_left = True
         atexit.unregister(self._end_with_program)
+        try:
+            self._record.end("failed", error)  # Unless it has ended otherwise.
+        finally:
+            self._disconnect()
+
+    def _disconnect(self) -> None:
         self.executor._end(BrokenExecutor("the run has been closed"))
         if self._has_joblib:
             from .backend import withdraw

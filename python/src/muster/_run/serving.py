@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-import os
 import time
 from collections.abc import Mapping
 from contextlib import suppress
@@ -11,7 +10,7 @@ from contextvars import ContextVar
 from typing import Any, Callable
 
 from .._errors import MusterError, Status
-from .attempts import Attempts
+from .attempts import Attempts, own_name
 from .board import GONE, Board, patiently
 from .line import NO_TIME, UNKNOWN, Progress, Wish, whole_millis
 from .previous_release import PreviousRelease
@@ -50,7 +49,7 @@ class Worker(WorkerState):
     def __init__(self, board: Board, event: Mapping[str, Any], seconds: float) -> None:
         super().__init__(board, event, seconds)
         self.namespace = event["namespace"]
-        self._name = f"{os.uname().nodename}:{os.getpid()}"
+        self._name = own_name()
         #: The latest batch, until the cluster has heard the last of it.
         self._shift: Shift | None = None
         self._idle_since = time.monotonic()

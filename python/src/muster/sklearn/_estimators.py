@@ -176,7 +176,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             "random_state": None,
             "oob_score": bool(self.oob_score),
         }
-        with Training(self.run, seeds, (is_classifier(self), parameters)) as training:
+        with Training(self.run, seeds, (is_classifier(self), parameters)) as training, training.progress:
             if isinstance(y, str):
                 summary, categories = self._read(training, X, y, sample_weight, features, exclude)
             else:

@@ -28,6 +28,7 @@ from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
 from .._forest.summary import Summary
 from .._forest.table import grow_tree, has_room
 from .._forest.warming import load_growing_loops, load_survey_loops
+from .._record.fits import FitProgress
 from .._run.run import Run
 from . import _trees
 from ._class_weights import factors_for
@@ -65,6 +66,9 @@ class Training(ExitStack):
         self._run, self._crew, self._trees, self._parameters = run, Crew(run), len(seeds), (seeds, parameters)
         self.memory = USUAL_MEMORY if run is None else run.worker_memory
         self._held: Rows | None = None
+        self.progress = FitProgress(self._trees)
+        if run is not None:
+            run._record.fit = self.progress
 
     def hold(self, rows: Rows) -> Summary:
         self._held, self._summary = rows, Summary.of(rows).rounded()
@@ -118,6 +122,7 @@ class Training(ExitStack):
 
     def out_of_bag(self, trees: Sequence[Any]) -> tuple[Array, Array]:
         """The rows' predictions, and their targets."""
+        self.progress.phase = "scoring out of bag"
         if self._growth == "levels":
             return out_of_bag_in_parts(self._staff, self._front.digest, self._forest, self._parts)
         assert self._held is not None
@@ -138,10 +143,12 @@ class Training(ExitStack):
         from tqdm.auto import tqdm
 
         found = []
+        self.progress.begin_growing()
         with tqdm(total=self._trees, unit="tree", disable=None, leave=False) as bar:
             for tree in trees:
                 found.append(tree)
                 bar.update()
+                self.progress.add_tree()
         return found
 
     def _whole(self) -> Iterator[Any]:
@@ -176,6 +183,7 @@ class Training(ExitStack):
         recipe, features = self._recipe, self._summary.feature_count
         _trees.stump(recipe, 0, features, numpy.zeros(recipe.classes or 1))  # Fails now if scikit-learn's do not fit.
         warn_if_absurd(recipe, self._summary.row_count)
+        self.progress.phase = "binning"
         surveyors, binners = self._prepare_front(self._fits(2 * features))  # A wide column takes two bytes.
         binning, mean = self._choose_binning(surveyors, names)
         self._parts = self._front.parts(binners, binning, with_out_of_bag)

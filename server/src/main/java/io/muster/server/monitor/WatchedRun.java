@@ -39,7 +39,7 @@ public record WatchedRun(
     private static final ObjectReader REPORTS =
             JsonText.MAPPER.readerFor(Report.class).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-    /** @param phase null if the run has begun no fit */
+    /** The phase is null if the run has begun no fit. */
     public record Progress(
             long calls,
             long callsDone,
@@ -53,7 +53,7 @@ public record WatchedRun(
             @JsonSetter(nulls = Nulls.AS_EMPTY) String worker,
             double seconds) {}
 
-    /** @param function empty for the driver's own error */
+    /** The function is empty if the driver itself has failed. */
     public record Failure(
             @JsonSetter(nulls = Nulls.AS_EMPTY) String function,
             @JsonSetter(nulls = Nulls.AS_EMPTY) String worker,
