@@ -86,8 +86,8 @@ Loading the driver's loops on a thread was a mistake. Numba's compiler catches w
 | Weights of about 1,000 had every tree draw every row | R² 0.47-0.51, where scikit-learn has 0.54 | The model of the same weights over 2,048 | Weights are counts only if all are whole and at most 16. A class's weight never is. |
 | 600 common codes among many rare ones got no bins | R² 0.155, against 0.721 | 0.791 | Sixteen values with five trials each make a column wide. |
 | A sample of 2% with balanced classes lost the rare one | Recall 0.02-0.09, against 0.98 | 0.97-0.99 | A sample is drawn by weight. |
-| The id of a race with one winner told the label | AUC 0.985 out of bag, 0.679 held out | 0.678, 0.685 | Values whose means are too alike for chance share a rank. |
-| Uneven weights spoiled a category's order | R² 0.47, against 0.57 | 0.59 | The order ignores weights. Capping them at the mean gave 0.52, and at a quarter of it 0.55. |
+| The id of a race with one winner told the label | AUC 0.985 out of bag, 0.679 held out | 0.678, 0.685 | Values whose means are too alike for chance share the pool's rank. The pool is left out of that test, as lone runners all win. |
+| Uneven weights spoiled a category's order | R² 0.47, against 0.57 | Not mended | Ignoring weights gave 0.59, and capping them 0.52 to 0.55. But a table of clicks and misses weighed by their numbers then lost its category (AUC 0.52, from 0.70), so means are weighted again. |
 | Six graded classes | Accuracy 0.61, against 0.76 | 0.72-0.73 | The first principal component is tried too, and the order that tells more out of fold wins. |
 | A rare third class | Balanced accuracy 0.57, against 0.78 | 0.72 | Classes' effects are in their own standard deviations. |
 | A full regression tree on the largest table that fits | 2,324 MiB in a worker | 1,633 MiB | The tree is not copied, and a row counts 200 bytes, not 160. |

@@ -99,11 +99,19 @@ def effects_of_values(seed):
     return X.astype({"value": str}), numpy.random.default_rng(9).normal(size=500)[X.value], random
 
 
-def test_a_heavy_row_does_not_decide_its_values_place():
-    (X, effects, random), (new, truth, _) = effects_of_values(0), effects_of_values(1)
-    y, weights = effects + random.normal(size=len(X)), random.lognormal(0, 2.5, len(X))
-    model = RandomForestRegressor(10, max_depth=4, growth="levels", random_state=0)
-    assert model.fit(X, y, weights, features=["value"]).score(new, truth) > 0.85
+def test_an_aggregated_tables_weights_decide_the_order():
+    ads, clicks = numpy.arange(500).repeat(10), numpy.random.default_rng(0).integers(1, 200, 500).repeat(10)
+    X = pandas.DataFrame({"ad": numpy.tile(ads, 2).astype(str)})
+    model = RandomForestClassifier(10, min_samples_leaf=10, growth="levels", random_state=0)
+    model.fit(X, numpy.repeat([1, 0], len(ads)), numpy.append(clicks, 200 - clicks))
+    assert numpy.corrcoef(model.predict_proba(X[: len(ads)])[:, 1], clicks)[0, 1] > 0.5
+
+
+def test_races_with_one_runner_do_not_make_every_new_race_a_sure_win():
+    races = numpy.arange(2000).repeat(numpy.random.default_rng(0).integers(1, 9, 2000))
+    model = RandomForestClassifier(10, min_samples_leaf=5, growth="levels", random_state=0)
+    model.fit(pandas.DataFrame({"race": races.astype(str)}), y := numpy.diff(races, prepend=-1) > 0)
+    assert model.predict_proba(pandas.DataFrame({"race": ["new"]}))[0, 1] == pytest.approx(y.mean(), abs=0.05)
 
 
 def test_classes_that_are_grades_order_the_values_on_a_line():

@@ -45,6 +45,8 @@ class Order(NamedTuple):
         # A new row goes where most of its value's training rows went.
         company = ((common[:, :FOLDS, None] == common[:, None, :FOLDS]) * rows[:, None]).sum(axis=2)
         common[:, FOLDS] = common[numpy.arange(len(common)), company.argmax(axis=1)]
+        if effects.are_too_alike:
+            keys[0] = keys[_COMMON_VALUES + 1 :] = 0
         ranks = numpy.append(0, (numpy.bincount(keys.ravel()) > 0).cumsum())[keys]
         return Order(vocabulary, ranks.astype(numpy.min_scalar_type(ranks.max())))
 
@@ -67,7 +69,7 @@ class _Effects:
         within, between, is_too_even = self._spread(variances.sum(), scale.rows)
         self._shrinkage = max(_LEAST_SHRINKAGE, within / max(between, within / _MOST_SHRINKAGE))
         #: As with races that have one winner each. The other folds' mean would then tell a row's own label.
-        self._are_too_alike = is_too_even
+        self.are_too_alike = is_too_even
         self.classes, self._deviations_of_classes = scale.classes, numpy.sqrt(variances)
         self._least_step = numpy.sqrt(variances) / _STEPS
         self._within = within * (variances / variances.sum())
@@ -85,7 +87,6 @@ class _Effects:
             errors = numpy.sqrt(all_rows[common] * self._within) / (all_rows[common] + self._shrinkage)
             step = numpy.maximum(_ERRORS_TO_A_STEP * errors, self._least_step)[:, None]
             effects[common] = (effects[common] / step).round() * step
-            effects[common.stop :] *= not self._are_too_alike
             if self._channels <= 2:
                 yield numpy.zeros(others.shape, numpy.int64), effects[..., -1]
             elif direction is not None:
@@ -131,7 +132,10 @@ class _Effects:
         groups, explained = numpy.count_nonzero(counts), (squares[counts > 0] / counts[counts > 0]).sum()
         within = max(variance * rows - explained, 1e-12 * variance * rows) / max(1, rows - groups)
         between = (explained - (groups - 1) * within) / max(1e-9, rows - (counts**2).sum() / rows)
-        return within, between, explained < (groups - 1 - _DEVIATIONS * math.sqrt(2 * groups)) * within
+        # The pool is left out here, since groups of one row may all be winners.
+        others = sum(own[0 if first else 1 :].sum(axis=(0, 1)) for first, _, own in self._deviations())
+        apart = (squares[1:] / counts[1:].clip(min=1e-9)).sum() - numpy.sum(others**2) / max(1e-9, counts[1:].sum())
+        return within, between, apart < (groups - 2 - _DEVIATIONS * math.sqrt(2 * groups)) * within
 
 
 def _keys(effects: _Effects, direction: Array | None) -> Array:

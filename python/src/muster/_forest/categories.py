@@ -83,7 +83,7 @@ def orders_of(
     bound = math.inf if classes else _bound_of_usual_targets(table)
     lowest, highest = max(table.lowest_target, -bound), min(table.highest_target, bound)
     scale, values = (
-        Scale(classes, table.weighted_count, table.weighted_count, lowest, highest),
+        Scale(classes, table.weighted_count, table.total_weight, lowest, highest),
         [k.values for k in kept],
     )
     sums: list[Sums] = staff.merged(Stage(f"sums-{key}", _sum, (key, values, scale), bundles, seats), sums_together)
@@ -117,6 +117,4 @@ def _sum(desk: Desk, terms: tuple[str, Sequence[Any], Scale], bundle: _Bundle) -
     (key, values, scale), own = terms, bundle.unranked(desk)
     if own is None:
         return []
-    # One heavy row would otherwise decide its value's mean, and make it seem sure.
-    counts = None if own.rows.weights is None else (own.rows.weights > 0).astype(float)
-    return sums_of(own.slots(desk, key, values), own.folds(), own.rows.targets, counts, scale)
+    return sums_of(own.slots(desk, key, values), own.folds(), own.rows.targets, own.rows.weights, scale)
