@@ -62,13 +62,13 @@ bug whose cause teaches something.
 - [Forests that grow depth first on a table that fits one worker](depth-first-forests.md)
 - [A run's calls in one object](calls-in-one-object.md)
 - [Categories: one column, ordered by the target](categories.md)
-- [One run that floods the cluster](floods.md)
 - [The forests' usual parameters](forest-parameters.md)
 - [Launching workers](launching.md)
-- [Lost packets](lost-packets.md)
 - [Reading a table from a lake](reading-lakes.md)
 - [Tasks that stay with their holder](teams.md)
 - [Finishing tiny tasks together](tiny-tasks.md)
+- [A fit as stages of tasks, in one long call for each worker](forest-stages.md)
+- [Teams and subtrees, for tables that no worker holds](forest-teams.md)
 
 ## Small calls and rounds
 
@@ -97,6 +97,7 @@ bug whose cause teaches something.
 - [Large bytes between a proposal and three disks](bulk-in-the-log.md)
 - [What bulk costs outside the relays](bulk-cpu.md)
 - [Turns on the link and at the log](turns-on-link-and-log.md)
+- [A level with one long total](long-totals.md)
 
 ## The JVM
 
@@ -122,6 +123,7 @@ bug whose cause teaches something.
 - [Slowing senders, so that every load reaches a steady state](throttle.md)
 - [Slow calls, long runs and large states](slow-calls.md)
 - [Calls whose work is out of proportion to their bytes](slow-entries.md)
+- [One run that floods the cluster](floods.md)
 
 ## Disks and recovery
 
@@ -147,6 +149,7 @@ bug whose cause teaches something.
 - [Fitting the placement to memory](fitting-memory.md)
 - [Draining on a stop](drain-on-stop.md)
 - [A pod's zone](pod-zones.md)
+- [Lost packets](lost-packets.md)
 
 ## Security and monitoring
 
@@ -155,6 +158,7 @@ bug whose cause teaches something.
 - [A run on the status page](status-page.md)
 - [Rounds' times across an outage](true-round-times.md)
 - [Tenants and monitors](tenants.md)
+- [Watching a run](watching-a-run.md)
 
 ## How Muster is tested
 
@@ -196,6 +200,8 @@ bug whose cause teaches something.
 - [The last checks of 0.6.0](last-checks-of-0.6.0.md)
 - [Checking the gate of version 7](checking-the-gate.md)
 - [An independent check of depth-first forests, batched calls, and the late fixes for wrong answers](checking-depth-first-and-batches.md)
+- [An independent check of lakes, categories and the executor](checking-lakes-and-calls.md)
+- [Checking wills, teams, many items and tenants](checking-wills-and-tenants.md)
 
 ## The code and the manual
 
