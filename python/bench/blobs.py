@@ -1,0 +1,189 @@
+"""An object store in memory, for benchmarks that move more than disks could take. It checks nobody's rights.
+
+Start `python3 python/bench/blobs.py HOST PORT` on some machines, and list them as HOST:PORT,HOST:PORT in BLOB_SERVERS.
+A process that has imported this module can then use URLs such as blobs://folder/name.
+"""
+
+from __future__ import annotations
+
+import argparse
+import io
+import json
+import os
+import threading
+import time
+import zlib
+from collections import Counter, deque
+from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+from urllib.parse import parse_qsl, urlencode
+
+import fsspec
+
+_REQUESTS_AT_ONCE = 64
+
+
+class Store:
+    def __init__(self) -> None:
+        #: By path: the contents, and when they were written.
+        self._objects: dict[str, tuple[bytes, int]] = {}
+        self._counts: Counter[str] = Counter()
+        self._counting = threading.Lock()
+
+    def answer(self, verb: str, body: bytes, path: str = "", **terms: str) -> bytes | memoryview:
+        reply: bytes | memoryview = b""
+        if verb == "put":
+            self._objects[path] = body, time.time_ns()
+        elif verb == "get":
+            start, end = (int(terms[name]) if name in terms else None for name in ("start", "end"))
+            reply = memoryview(self._objects[path][0])[start:end]
+        elif verb == "copy":
+            self._objects[terms["to"]] = self._objects[path]
+        elif verb == "delete":
+            del self._objects[path]
+        elif verb == "delete_folder":
+            for name in self._under(path):
+                self._objects.pop(name, None)
+        elif verb in ("info", "list"):
+            found = self._under(path) if verb == "list" else {path: self._objects[path]}
+            entries = [{"name": name, "size": len(data), "mtime": at} for name, (data, at) in found.items()]
+            reply = json.dumps(entries).encode()
+        elif verb == "counts":
+            with self._counting:
+                return json.dumps(self._counts).encode()
+        with self._counting:
+            self._counts.update({verb: 1, "bytes_written": len(body), "bytes_read": len(reply)})
+        return reply
+
+    def _under(self, folder: str) -> dict[str, tuple[bytes, int]]:
+        return {name: own for name, own in self._objects.copy().items() if name.startswith(f"{folder}/")}
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 4096
+    store = Store()
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_POST(self) -> None:
+        verb, _, query = self.path[1:].partition("?")
+        body = self.rfile.read(size := int(self.headers["Content-Length"]))
+        if len(body) < size:  # Its writer has died.
+            return
+        try:
+            status, reply = HTTPStatus.OK, Server.store.answer(verb, body, **dict(parse_qsl(query)))
+        except KeyError:
+            status, reply = HTTPStatus.NOT_FOUND, b""
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(len(reply)))
+        self.end_headers()
+        self.wfile.write(reply)
+
+
+class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
+    """An object's server depends on its last name alone, so a copy into another folder moves no bytes."""
+
+    protocol = "blobs"
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)
+        self._servers = os.environ["BLOB_SERVERS"].split(",")
+
+    def counts(self) -> Counter[str]:
+        """Of requests and bytes, since the servers' start."""
+        return sum((Counter(json.loads(reply)) for reply in self._ask_all("counts", "")), Counter())
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        return self._ask("get", path, start=start, end=end)
+
+    def pipe_file(self, path: str, value: bytes, **_: Any) -> None:
+        self._ask("put", path, value)
+
+    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
+        if self._server_of(path1) == self._server_of(path2):
+            self._ask("copy", path1, to=self._strip_protocol(path2))
+        else:
+            self.pipe_file(path2, self.cat_file(path1))
+
+    def rm_file(self, path: str) -> None:
+        self._ask("delete", path)
+
+    def rm(self, path: str, recursive: bool = False, maxdepth: int | None = None) -> None:
+        if recursive:
+            self._ask_all("delete_folder", path)
+        else:
+            self.rm_file(path)
+
+    def info(self, path: str, **_: Any) -> dict[str, Any]:
+        try:
+            return {"type": "file", **json.loads(self._ask("info", path))[0]}
+        except FileNotFoundError:
+            if not self.ls(path):
+                raise
+        return {"name": self._strip_protocol(path), "size": 0, "type": "directory"}
+
+    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
+        """With the objects of its folders too."""
+        entries = [{"type": "file", **entry} for reply in self._ask_all("list", path) for entry in json.loads(reply)]
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def _open(self, path: str, mode: str = "rb", **_: Any) -> io.BytesIO:
+        return io.BytesIO(self.cat_file(path)) if mode == "rb" else _Upload(self, path)
+
+    def _server_of(self, path: str) -> str:
+        return self._servers[zlib.crc32(path.rpartition("/")[2].encode()) % len(self._servers)]
+
+    def _ask(self, verb: str, path: str, body: bytes = b"", **terms: object) -> bytes:
+        return _request(self._server_of(path), verb, body, path=self._strip_protocol(path), **terms)
+
+    def _ask_all(self, verb: str, path: str) -> list[bytes]:
+        with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as threads:
+            folder = self._strip_protocol(path)
+            return list(threads.map(lambda server: _request(server, verb, b"", path=folder), self._servers))
+
+
+class _Upload(io.BytesIO):
+    def __init__(self, system: Blobs, path: str) -> None:
+        super().__init__()
+        self._system, self._path = system, path
+
+    def close(self) -> None:
+        if not self.closed:
+            data = self.getvalue()
+            super().close()
+            self._system.pipe_file(self._path, data)
+
+
+_idle_connections: dict[str, deque[HTTPConnection]] = {}
+
+
+def _request(server: str, verb: str, body: bytes, **terms: object) -> bytes:
+    idle = _idle_connections.setdefault(server, deque())
+    try:
+        connection = idle.pop()
+    except IndexError:
+        connection = HTTPConnection(server)
+    query = urlencode({name: value for name, value in terms.items() if value is not None})
+    connection.request("POST", f"/{verb}?{query}", body)
+    response = connection.getresponse()
+    reply = response.read()
+    idle.append(connection)
+    if response.status == HTTPStatus.NOT_FOUND:
+        raise FileNotFoundError(terms["path"])
+    return reply
+
+
+fsspec.register_implementation(Blobs.protocol, Blobs)
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("host")
+    parser.add_argument("port", type=int)
+    given = parser.parse_args()
+    Server((given.host, given.port), Handler).serve_forever()
