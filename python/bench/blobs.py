@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import argparse
 import io
+import itertools
 import json
 import os
 import threading
@@ -18,48 +19,58 @@ from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import Any
+from posixpath import basename
+from typing import Any, NamedTuple
 from urllib.parse import parse_qsl, urlencode
 
 import fsspec
 
 _REQUESTS_AT_ONCE = 64
+_CHUNK_BYTES = 8 << 20
+
+
+class Chunk(NamedTuple):
+    data: bytes
+    #: Of its whole object.
+    size: int
+    mtime: int
 
 
 class Store:
     def __init__(self) -> None:
-        #: By path: the contents, and when they were written.
-        self._objects: dict[str, tuple[bytes, int]] = {}
+        #: By their objects' paths, and their numbers.
+        self._chunks: dict[tuple[str, str], Chunk] = {}
         self._counts: Counter[str] = Counter()
         self._counting = threading.Lock()
 
-    def answer(self, verb: str, body: bytes, path: str = "", **terms: str) -> bytes | memoryview:
+    def answer(self, verb: str, body: bytes, path: str = "", chunk: str = "0", **terms: str) -> bytes | memoryview:
         reply: bytes | memoryview = b""
         if verb == "put":
-            self._objects[path] = body, time.time_ns()
+            self._chunks[path, chunk] = Chunk(body, int(terms["size"]), time.time_ns())
         elif verb == "get":
-            start, end = (int(terms[name]) if name in terms else None for name in ("start", "end"))
-            reply = memoryview(self._objects[path][0])[start:end]
+            reply = memoryview(self._chunks[path, chunk].data)[int(terms["start"]) : int(terms["end"])]
         elif verb == "copy":
-            self._objects[terms["to"]] = self._objects[path]
+            self._chunks[terms["to"], chunk] = self._chunks[path, chunk]
         elif verb == "delete":
-            del self._objects[path]
+            del self._chunks[path, chunk]
         elif verb == "delete_folder":
-            for name in self._under(path):
-                self._objects.pop(name, None)
+            for key in self._under(path):
+                self._chunks.pop(key, None)
         elif verb in ("info", "list"):
-            found = self._under(path) if verb == "list" else {path: self._objects[path]}
-            entries = [{"name": name, "size": len(data), "mtime": at} for name, (data, at) in found.items()]
+            found = self._under(path) if verb == "list" else {(path, chunk): self._chunks[path, chunk]}
+            firsts = {name: own for (name, number), own in found.items() if number == "0"}
+            entries = [{"name": name, "size": own.size, "mtime": own.mtime} for name, own in firsts.items()]
             reply = json.dumps(entries).encode()
         elif verb == "counts":
             with self._counting:
                 return json.dumps(self._counts).encode()
         with self._counting:
-            self._counts.update({verb: 1, "bytes_written": len(body), "bytes_read": len(reply)})
+            is_further = int(chunk) > int(terms.get("first", 0))  # An object store would count one request.
+            self._counts.update({verb: int(not is_further), "bytes_written": len(body), "bytes_read": len(reply)})
         return reply
 
-    def _under(self, folder: str) -> dict[str, tuple[bytes, int]]:
-        return {name: own for name, own in self._objects.copy().items() if name.startswith(f"{folder}/")}
+    def _under(self, folder: str) -> dict[tuple[str, str], Chunk]:
+        return {key: own for key, own in self._chunks.copy().items() if key[0].startswith(f"{folder}/")}
 
 
 class Server(ThreadingHTTPServer):
@@ -87,7 +98,7 @@ class Handler(BaseHTTPRequestHandler):
 
 
 class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
-    """An object's server depends on its last name alone, so a copy into another folder moves no bytes."""
+    """An object is spread in chunks, by its last name alone. So a copy into another folder moves no bytes."""
 
     protocol = "blobs"
 
@@ -100,19 +111,31 @@ class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return sum((Counter(json.loads(reply)) for reply in self._ask_all("counts", "")), Counter())
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
-        return self._ask("get", path, start=start, end=end)
+        position, pieces = start or 0, []
+        first = position // _CHUNK_BYTES
+        for chunk in itertools.count(first):
+            before = chunk * _CHUNK_BYTES
+            own_end = _CHUNK_BYTES if end is None else min(_CHUNK_BYTES, end - before)
+            pieces.append(self._ask("get", path, chunk, start=position - before, end=own_end, first=first))
+            position += len(pieces[-1])
+            if position == end or position < before + _CHUNK_BYTES:
+                break
+        return b"".join(pieces)
 
     def pipe_file(self, path: str, value: bytes, **_: Any) -> None:
-        self._ask("put", path, value)
+        for chunk in reversed(_chunks_of(len(value))):  # The first one makes it appear.
+            self._ask("put", path, chunk, memoryview(value)[chunk * _CHUNK_BYTES :][:_CHUNK_BYTES], size=len(value))
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        if self._server_of(path1) == self._server_of(path2):
-            self._ask("copy", path1, to=self._strip_protocol(path2))
+        if basename(path1) == basename(path2):
+            for chunk in reversed(_chunks_of(self.size(path1))):
+                self._ask("copy", path1, chunk, to=self._strip_protocol(path2))
         else:
             self.pipe_file(path2, self.cat_file(path1))
 
     def rm_file(self, path: str) -> None:
-        self._ask("delete", path)
+        for chunk in _chunks_of(self.size(path)):
+            self._ask("delete", path, chunk)
 
     def rm(self, path: str, recursive: bool = False, maxdepth: int | None = None) -> None:
         if recursive:
@@ -136,11 +159,9 @@ class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def _open(self, path: str, mode: str = "rb", **_: Any) -> io.BytesIO:
         return io.BytesIO(self.cat_file(path)) if mode == "rb" else _Upload(self, path)
 
-    def _server_of(self, path: str) -> str:
-        return self._servers[zlib.crc32(path.rpartition("/")[2].encode()) % len(self._servers)]
-
-    def _ask(self, verb: str, path: str, body: bytes = b"", **terms: object) -> bytes:
-        return _request(self._server_of(path), verb, body, path=self._strip_protocol(path), **terms)
+    def _ask(self, verb: str, path: str, chunk: int = 0, body: bytes | memoryview = b"", **terms: object) -> bytes:
+        server = self._servers[(zlib.crc32(basename(path).encode()) + chunk) % len(self._servers)]
+        return _request(server, verb, body, path=self._strip_protocol(path), chunk=chunk, **terms)
 
     def _ask_all(self, verb: str, path: str) -> list[bytes]:
         with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as threads:
@@ -160,17 +181,21 @@ class _Upload(io.BytesIO):
             self._system.pipe_file(self._path, data)
 
 
+def _chunks_of(size: int) -> range:
+    """The last one is never full, which tells a reader that it is the last."""
+    return range(size // _CHUNK_BYTES + 1)
+
+
 _idle_connections: dict[str, deque[HTTPConnection]] = {}
 
 
-def _request(server: str, verb: str, body: bytes, **terms: object) -> bytes:
+def _request(server: str, verb: str, body: bytes | memoryview, **terms: object) -> bytes:
     idle = _idle_connections.setdefault(server, deque())
     try:
         connection = idle.pop()
     except IndexError:
         connection = HTTPConnection(server)
-    query = urlencode({name: value for name, value in terms.items() if value is not None})
-    connection.request("POST", f"/{verb}?{query}", body)
+    connection.request("POST", f"/{verb}?{urlencode(terms)}", body)
     response = connection.getresponse()
     reply = response.read()
     idle.append(connection)
