@@ -27,9 +27,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import muster
 from blobs import Blobs
 from forest import SHAPES, TEST_ROWS, Phases, Shape, made_up, save_file
+
+import muster
 
 _SAMPLE_SECONDS = 0.02
 _TTL_SECONDS = 3600
@@ -80,7 +81,7 @@ def work(options: argparse.Namespace) -> None:
 
 
 def sample(thread: int) -> None:
-    """Prints a line each second: its start and end, the process's CPU and peak memory, and the seconds at each place."""
+    """Prints a line each second: its start and end, the CPU used, the peak memory, and the seconds at each place."""
     now, cpu = time.time(), time.process_time()
     while True:
         start, cpu_before = now, cpu
@@ -103,6 +104,7 @@ def place_of(thread: int) -> str:
     for code, line in stack:
         *_, folder, file = ["", *code.co_filename.split("/")]
         if folder in _FORESTS_FOLDERS and file != "retries.py":
+            source = f"{file}:{line} {code.co_name}"
             break
         inner |= {folder, file}
     else:
@@ -115,7 +117,7 @@ def place_of(thread: int) -> str:
         kind = "arithmetic"
     if inner & {"_net", "_engine", "_tasks"}:
         kind = "idle" if "Shift.wait_for" in names else "waiting"
-    return f"{phase}|{kind}|{file}:{line} {code.co_name}"
+    return f"{phase}|{kind}|{source}"
 
 
 def fit(options: argparse.Namespace) -> None:
@@ -127,7 +129,9 @@ def fit(options: argparse.Namespace) -> None:
     log.addHandler(progress := logging.StreamHandler())
     progress.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
     start, cpu = time.time(), time.process_time()
-    with muster.Run(options.run, 0, storage="blobs://work", worker_memory=options.memory << 20, ttl=_TTL_SECONDS) as run:
+    with muster.Run(
+        options.run, 0, storage="blobs://work", worker_memory=options.memory << 20, ttl=_TTL_SECONDS
+    ) as run:
         run.workers = options.workers  # It launches none, and would lay the teams out for a guess.
         model = RandomForestClassifier(shape.trees, max_depth=shape.depth, random_state=options.seed, run=run)
         model.set_params(growth="levels").fit(lake_of(options), "label")
