@@ -21,7 +21,7 @@ import sys
 import threading
 import time
 import traceback
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -175,7 +175,7 @@ def report(options: argparse.Namespace) -> None:
     """In seconds of the mean worker."""
     figures = json.loads(options.fit.read_text().splitlines()[0])
     first, last = figures["start"], figures["start"] + figures["seconds"]
-    tables: dict[str, dict[str, float]] = {name: Counter() for name in ("kinds", "phases", "both", "lines")}
+    tables: dict[str, dict[str, float]] = {name: defaultdict(float) for name in ("kinds", "phases", "both", "lines")}
     timeline: dict[int, Any] = {}
     cpu, peak = 0.0, 0
     for file in options.samples:

@@ -16,6 +16,7 @@ from drawn_forests import counted, drawn_forest, nodes_of, on_threads, with_code
 import muster
 import muster.worker
 from muster._forest import retries, shelf, table
+from muster._forest.rows import Lots
 from muster._run import storage
 from muster._tasks.teams import Team
 from muster._teams import members, subtrees, tops
@@ -111,6 +112,18 @@ def test_small_heaps_take_a_wide_tables_rounds(request, monkeypatch):
     lay_out(monkeypatch, Layout(1, 2, 32, 32, 2))
     with muster.Run("small heaps", workers=2, cluster=nodes) as run:
         assert nodes_of(forest.set_params(run=run).fit(X, X.sum(axis=1))) == expected
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_rows_leave_the_root_once_if_there_is_room_to_remember_their_nodes(monkeypatch, has_room):
+    X = numpy.random.default_rng(0).random((20_000, 8))
+    forest, y = RandomForestClassifier(1, growth="levels", random_state=0), X[:, :4].sum(axis=1) > 2
+    expected = nodes_of(forest.fit(X, y))
+    lay_out(monkeypatch, Layout(1, 1, 1, 1, 40))  # Its top outgrows numbers of one byte.
+    monkeypatch.setattr(tops, "_TRAILS_TO_MEMORY", 1 if has_room else 1 << 40)
+    draws = counted(monkeypatch, Lots, "draws", lambda lots, _seed: len(lots.tickets))
+    assert nodes_of(forest.fit(X, y)) == expected
+    assert (draws[len(X)] == 1) == has_room
 
 
 @pytest.mark.parametrize(("depth", "moves"), [(3, False), (None, True)])

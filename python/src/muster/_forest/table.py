@@ -49,7 +49,7 @@ class Tree(NamedTuple):
         """For the rows with those numbers."""
         from .loops.cells import find_leaves
 
-        leaves = numpy.empty(len(rows), numpy.int64)
+        leaves = numpy.zeros(len(rows), numpy.int64)
         find_leaves(bins, rows, binning.columns, self.splits.copy(), leaves)
         predictions: Array = binning.describe(self.sums)[1][leaves]
         return predictions

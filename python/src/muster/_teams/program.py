@@ -39,7 +39,7 @@ def go_through(meeting: Meeting, desk: Desk, plan: Plan, team: int) -> Iterator[
     """It pauses whenever trees have been reported."""
     batches, seeds, group = plan.batches_of(team), plan.binning.recipe.seeds, plan.layout.group
     for batch in meeting.batches(len(batches)):
-        tops = Tops(plan, [seeds[tree] for tree in batches[batch]])
+        tops = Tops(plan, [seeds[tree] for tree in batches[batch]], desk.memory)
         while own := tops.next_pass():
             tops.apply(own, meeting.decide(own.windows, partial(tops.count, own), partial(tops.decide, own)))
         for first in range(0, len(tops.tops), group):

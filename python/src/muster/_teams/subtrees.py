@@ -45,8 +45,8 @@ class Pack(NamedTuple):
 def move(shelf: SharedShelf, binning: Binning, top: Top, share: Binned) -> Moved:
     count = len(top.subtrees)
     subtree_of = numpy.full(len(top.splits), count, numpy.min_scalar_type(count))  # Small numbers sort quickest.
-    subtree_of[[root.node for root in top.subtrees]] = range(count)
-    drawn = list(top.descend(binning, share)) if count else []
+    subtree_of[roots := [root.node for root in top.subtrees]] = range(count)
+    drawn = list(top.descend(binning, share, roots)) if count else []
     subtrees = numpy.concatenate([subtree_of[:0], *(subtree_of[nodes] for _, nodes, _ in drawn)])
     firsts = numpy.append(0, numpy.bincount(subtrees, minlength=count)[:count].cumsum())
     if not firsts[-1]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -18,7 +19,9 @@ from .plan import Plan, record_of
 #: Of one share's histograms in one round: 8 MiB, which the smallest nodes take.
 SUMS_OF_A_ROUND = 1 << 20
 #: Their cache lines are still there when they are counted.
-_ROWS_AT_ONCE = 2048
+_ROWS_AT_ONCE = 4096
+#: A worker's memory over all its trails.
+_TRAILS_TO_MEMORY = 8
 
 
 class Root(NamedTuple):
@@ -29,23 +32,51 @@ class Root(NamedTuple):
     key: int
 
 
+class _Trail(NamedTuple):
+    """How far a share's rows have come down a top. It only saves time, so any member may count any share."""
+
+    bins: weakref.ref[Array]
+    draws: Array
+    #: One more than each row's node, or 0 if it is not drawn.
+    places: Array
+
+
 class Top:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, trail_bytes: int) -> None:
         self.seed = seed
+        #: Of the last share, if it takes no more than those bytes.
+        self._trail: _Trail | None = None
+        self._trail_bytes = trail_bytes
         #: By node, in the order of their birth.
         self.splits = [[-1] * 4]
         #: Each leaf's sums.
         self.leaves: dict[int, Array] = {}
         self.subtrees: list[Root] = []
 
-    def descend(self, binning: Binning, share: Binned) -> Iterator[tuple[Array, Array, Array]]:
-        """For some drawn rows at a time: their numbers, the nodes that they reach, and all the share's draws."""
-        draws = share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
-        drawn, splits, columns = numpy.flatnonzero(draws > 0), numpy.array(self.splits, numpy.int32), binning.columns
-        for first in range(0, len(drawn), _ROWS_AT_ONCE):
-            rows = drawn[first : first + _ROWS_AT_ONCE]
-            find_leaves(share.bins, rows, columns, splits, nodes := numpy.empty_like(rows))
-            yield rows, nodes, draws
+    def descend(self, binning: Binning, share: Binned, goals: Sequence[int]) -> Iterator[tuple[Array, Array, Array]]:
+        """For some drawn rows at a time: their numbers, the nodes that they reach, and all the share's draws.
+
+        It may leave out those that reach none of the goals.
+        """
+        splits, trail = numpy.array(self.splits, numpy.int32), self._trail_in(binning, share)
+        may_lead_there = numpy.append(False, splits[:, LEFT_CHILD] >= 0)
+        may_lead_there[numpy.add(goals, 1)] = True
+        for start in range(0, len(trail.draws), _ROWS_AT_ONCE):
+            places = trail.places[start : start + _ROWS_AT_ONCE]
+            if len(own := numpy.flatnonzero(may_lead_there.take(places))):
+                rows, nodes = own + start, places.take(own).astype(numpy.int64) - 1
+                find_leaves(share.bins, rows, binning.columns, splits, nodes)
+                places[own] = nodes + 1
+                yield rows, nodes, trail.draws
+
+    def _trail_in(self, binning: Binning, share: Binned) -> _Trail:
+        trail, kind = self._trail, numpy.min_scalar_type(len(self.splits))
+        if trail is None or trail.bins() is not share.bins:
+            draws = share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
+            trail = _Trail(weakref.ref(share.bins), draws, draws > 0)
+        trail = trail._replace(places=trail.places.astype(kind, copy=False))
+        self._trail = trail if trail.draws.nbytes + trail.places.nbytes <= self._trail_bytes else None
+        return trail
 
 
 class _Open:
@@ -76,8 +107,8 @@ class Pass(NamedTuple):
 
 
 class Tops:
-    def __init__(self, plan: Plan, seeds: Sequence[int]) -> None:
-        self.tops = list(map(Top, seeds))
+    def __init__(self, plan: Plan, seeds: Sequence[int], memory: int) -> None:
+        self.tops = [Top(seed, memory // _TRAILS_TO_MEMORY // len(seeds)) for seed in seeds]
         self._layout, self._binning = plan.layout, plan.binning
         self._order = numpy.arange(len(plan.binning.entries))
         self._line: deque[_Open] = deque()
@@ -104,7 +135,6 @@ class Tops:
         return Pass(nodes, numpy.array(firsts), numpy.array(blocks), size + len(nodes)) if nodes else None
 
     def count(self, own: Pass, share: Binned) -> Array:
-        """It keeps nothing of a share, so any member may count any share in any round."""
         sums, places = numpy.zeros(own.size, numpy.int64), {}
         for place, node in enumerate(own.nodes):
             if node.top not in places:
@@ -112,7 +142,7 @@ class Tops:
             places[node.top][node.root.node] = place
         cells, layout = (share.bins, share.classes, share.amounts), (own.firsts, own.blocks)
         for top, by_node in places.items():
-            for drawn in top.descend(self._binning, share):
+            for drawn in top.descend(self._binning, share, numpy.flatnonzero(by_node >= 0).tolist()):
                 histograms.add_rows(cells, drawn, by_node, layout, self._binning.rule, sums)
         return sums
 

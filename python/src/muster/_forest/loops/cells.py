@@ -72,14 +72,14 @@ def bin_in(row: Array, offset: int, gap: int) -> Any:
 
 @compiled
 def find_leaves(bins: Array, rows: Array, columns: Array, splits: Array, leaves: Array) -> None:
-    """Of the rows with those numbers. `columns` has each one's offset in a row, and its bin of gaps.
+    """Of the rows with those numbers, from the nodes that `leaves` holds at first.
 
+    `columns` has each one's offset in a row, and its bin of gaps.
     A tile's rows take each step together and nothing branches, so their reads overlap.
     """
     for first in range(0, len(rows), _ROWS_IN_STEP):
         end, is_moving = min(first + _ROWS_IN_STEP, len(rows)), True
         for index in range(first, end):
-            leaves[uint64(index)] = 0
             ahead = rows[uint64(min(index + _ROWS_IN_STEP, len(rows) - 1))] * bins.shape[1]
             for byte in (0, bins.shape[1] // 2, bins.shape[1] - 1):
                 prefetch(bins, ahead + byte)
