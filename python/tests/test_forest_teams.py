@@ -15,7 +15,7 @@ from drawn_forests import counted, drawn_forest, nodes_of, on_threads, with_code
 
 import muster
 import muster.worker
-from muster._forest import retries, shelf, table, warming
+from muster._forest import retries, shelf, table
 from muster._forest.rows import Lots
 from muster._run import storage
 from muster._tasks.teams import Team
@@ -112,15 +112,6 @@ def test_small_heaps_take_a_wide_tables_rounds(request, monkeypatch):
     lay_out(monkeypatch, Layout(1, 2, 32, 32, 2))
     with muster.Run("small heaps", workers=2, cluster=nodes) as run:
         assert nodes_of(forest.set_params(run=run).fit(X, X.sum(axis=1))) == expected
-
-
-@pytest.mark.parametrize("workers", [64, 101, 512, 700, 1000])
-def test_no_team_has_much_more_than_its_part_of_the_trees(workers):
-    binning = warming._binning()
-    binning.recipe, binning.row_bytes = binning.recipe._replace(seeds=range(128)), 100
-    layout = Layout.of(binning, 51_200_000, workers, 2 << 30)
-    assert -(-128 // layout.teams) / layout.shares <= 1.05 * 128 / workers
-    assert layout.shares < 48
 
 
 @pytest.mark.parametrize("has_room", [True, False])

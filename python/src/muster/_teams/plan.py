@@ -22,8 +22,6 @@ _BYTES_OF_A_LOT, _GROWING_BYTES_OF_A_ROW = 20, 160
 #: Only memory makes a share smaller, since each sends whole histograms.
 _FEWEST_SHARE_ROWS = 50_000
 _TREES_IN_A_BATCH = 32
-#: A fit lasts as long as its team with the most trees. But small teams wait less, so they may have a little more to do.
-_SLACK_FOR_MORE_TEAMS = 1.05
 #: So that members finish together, each gets about so many packs of subtrees in a round.
 _PACKS_OF_A_MEMBER = 3
 
@@ -43,16 +41,9 @@ class Layout(NamedTuple):
         trees, record = len(binning.recipe.seeds), record_of(binning).itemsize
         most_rows = max(1, memory // _SHARES_TO_MEMORY // (record + _BYTES_OF_A_LOT))
         fewest = math.ceil(row_count / most_rows)
-
-        def shares_of(teams: int) -> int:
-            shares = workers // teams if workers >= fewest else math.ceil(fewest / workers) * workers
-            return min(shares, max(fewest, row_count // _FEWEST_SHARE_ROWS), row_count, MAX_PARTS)
-
-        most_teams = max(1, min(trees, workers // fewest))
-        times = {teams: math.ceil(trees / teams) / shares_of(teams) for teams in range(1, most_teams + 1)}
-        longest = min(times.values()) * _SLACK_FOR_MORE_TEAMS
-        teams = max(teams for teams, time in times.items() if time <= longest)
-        shares = shares_of(teams)
+        teams = max(1, min(trees, workers // fewest))
+        shares = workers // teams if workers >= fewest else math.ceil(fewest / workers) * workers
+        shares = min(shares, max(fewest, row_count // _FEWEST_SHARE_ROWS), row_count, MAX_PARTS)
         batch = min(_TREES_IN_A_BATCH, math.ceil(trees / teams))
         drawn = row_count / shares * binning.recipe.drawn_share
         group = max(1, min(batch, int(1.5 * most_rows / drawn)))
