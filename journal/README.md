@@ -69,6 +69,7 @@ bug whose cause teaches something.
 - [Finishing tiny tasks together](tiny-tasks.md)
 - [A fit as stages of tasks, in one long call for each worker](forest-stages.md)
 - [Teams and subtrees, for tables that no worker holds](forest-teams.md)
+- [Forests on many machines](forests-on-many-machines.md)
 
 ## Small calls and rounds
 
