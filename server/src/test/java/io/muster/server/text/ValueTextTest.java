@@ -60,6 +60,16 @@ class ValueTextTest {
     }
 
     @Test
+    void jsonThatCouldOverflowTheStackIsRefusedAndTheDeepestValueIsNot() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ValueText.parse("[".repeat(999) + "]".repeat(999)))
+                .withMessageContaining("nesting depth");
+        int most = Limits.MAX_NESTING + 1;
+        assertThat(ValueText.parse("{\"$list\":[".repeat(most) + "]}".repeat(most)))
+                .isNotNull();
+    }
+
+    @Test
     void whatIsPrintedCanBeComparedWith() {
         List<Object> values = List.of(
                 "",
