@@ -4,9 +4,12 @@ from __future__ import annotations
 
 import hashlib
 import os
+from contextlib import suppress
 from typing import Any
 
 from .._namespaces import Namespace
+
+_MOST_ATTEMPTS = 1000
 
 
 def folder_in(url: str, namespace: Namespace) -> str:
@@ -49,14 +52,19 @@ def copy(folder: str, other_folder: str, name: str) -> None:
 
 def delete(folder: str, name: str) -> None:
     files, path = _locate(folder)
-    if files.exists(f"{path}/{name}"):
-        files.rm_file(f"{path}/{name}")
+    with suppress(FileNotFoundError):  # The driver may be deleting the whole folder.
+        if files.exists(f"{path}/{name}"):
+            files.rm_file(f"{path}/{name}")
 
 
 def delete_folder(folder: str) -> None:
-    files, path = _locate(folder)
-    if files.exists(path):
-        files.rm(path, recursive=True)
+    """A worker may still be deleting its own files there, and each that vanishes ends an attempt."""
+    for _ in range(_MOST_ATTEMPTS):
+        files, path = _locate(folder)
+        with suppress(FileNotFoundError):
+            if files.exists(path):
+                files.rm(path, recursive=True)
+            return
 
 
 def _locate(folder: str) -> tuple[Any, str]:
