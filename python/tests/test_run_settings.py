@@ -5,6 +5,7 @@ import sys
 import uuid
 
 import fsspec
+import joblib
 import numpy
 import pytest
 from fsspec.implementations.memory import MemoryFileSystem
@@ -12,6 +13,7 @@ from fsspec.implementations.memory import MemoryFileSystem
 import muster
 import muster.worker
 from muster._fleet import cores
+from muster._forest.crew import Crew
 from muster._run import storage
 
 
@@ -99,3 +101,14 @@ def test_a_jobs_leftovers_go_when_its_run_ends(tmp_path, ending):
     if ending is muster.Run.close:
         with muster.Client(namespace=night.namespace) as client:
             assert client.map("totals").size() == client.map("run/leftovers").size() == 0
+
+
+@pytest.mark.usefixtures("run")
+def test_a_run_plans_for_the_workers_that_its_user_starts_and_starts_none():
+    with muster.Run(uuid.uuid4().hex, 300, launch=False) as night:
+        with joblib.parallel_config(backend="muster"):
+            assert joblib.effective_n_jobs(-1) == Crew(night).expected_size == 300
+        made_by = night.executor.submit(os.getpid)
+        assert muster.worker.handler({**night.event, "idle": 0.3}) == {"calls": 1}
+        assert made_by.result() == os.getpid()
+        assert not night._fleet.processes

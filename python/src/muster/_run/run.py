@@ -12,7 +12,7 @@ from concurrent.futures import BrokenExecutor
 from contextlib import suppress
 from functools import partial
 from importlib.util import find_spec
-from typing import Any, Callable
+from typing import Any, Callable, Literal
 
 from .._client import Client
 from .._errors import DidNotHappenError, MusterError, Status
@@ -52,7 +52,7 @@ class Run:
         name: str,
         workers: int | None = None,
         *,
-        launch: Callable[[Event], object] | None = None,
+        launch: Callable[[Event], object] | Literal[False] | None = None,
         storage: str | os.PathLike[str] | None = None,
         worker_memory: int = 2 << 30,
         call_limit: float | None = None,
@@ -65,9 +65,10 @@ class Run:
         """Creates the run, or takes it over from an earlier driver.
 
         Args:
-            workers: How many work at once. Default: one for each core of this process. With 0, start them yourself.
+            workers: How many work at once. Default: one for each core of this process. With 0, you start any number.
             launch: Starts one worker elsewhere, by having `muster.worker.handler` called with its argument, which
-                is a dict of strings. Default: workers are processes of this machine.
+                is a dict of strings. Default: workers are processes of this machine. With False, you start them
+                yourself, and `workers` only tells the run how many to plan for.
             storage: An fsspec URL that all workers can reach, for large data. Default: `MUSTER_STORAGE`, and
                 without that the data is kept in the cluster.
             worker_memory: The bytes that one worker may use, which set the size of a forest's parts and subtrees.
@@ -78,11 +79,11 @@ class Run:
             ttl: For how many seconds the namespace is kept from now on, or None for ever.
             cluster: As for `Client`, like any further settings.
         """
-        self.workers = own_cores() if workers is None else workers
+        self.workers = workers if workers is not None else 0 if launch is False else own_cores()
         if not isinstance(self.workers, int) or self.workers < (1 if launch else 0):
             raise ValueError(f"a run cannot have {workers!r} workers")
-        if launch is not None and not callable(launch):
-            raise TypeError(f"launch must be a callable that starts a worker, not {launch!r}")
+        if launch is not None and launch is not False and not callable(launch):
+            raise TypeError(f"launch must be a callable that starts a worker, or False, not {launch!r}")
         if isinstance(worker_memory, (str, bool)) or not 1 <= worker_memory < math.inf:
             raise ValueError(f"worker_memory must be a positive number of bytes, not {worker_memory!r}")
         self.worker_memory = int(worker_memory)
@@ -121,9 +122,9 @@ class Run:
             return {**self._event(is_local=launch is None), "driver": str(self._driver)}
 
         self._fleet = (
-            LocalFleet(self.workers, own_event)
-            if launch is None
-            else LaunchedFleet(self.workers, own_event, self._board, launch)
+            LaunchedFleet(self.workers, own_event, self._board, launch)
+            if launch is not None and launch is not False
+            else LocalFleet(self.workers if launch is None else 0, own_event)
         )
         self._record = Recorder(
             self.client,
