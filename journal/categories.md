@@ -50,6 +50,47 @@ Rounding uses no more than the fold's mean and the value's count, so it cannot l
 The steps cost nothing that was measurable, and keep a column's ranks within a byte, so that neither wide bins nor finer edges are needed.
 Eleven folds scored as five did. So did a fixed shrinkage of ten rows on those tables, but an analysis of variance chooses it, since the table with four rows to a value wants about 0.25.
 
+**A column with up to 240 values keeps them all apart,** if they have 30 rows on average. These are R² of 20 trees by levels, for one seed, with so many of the commonest values kept apart.
+
+| The value | Values; rows | 64 | 256 | 1,024 |
+|---|---|---|---|---|
+| decides the sign of another feature's effect | 150; 10,000 | 0.186 | 0.616 | 0.616 |
+| | 250; 50,000 | 0.182 | 0.840 | 0.840 |
+| | 1,000; 200,000 | 0.008 | 0.188 | 0.851 |
+| has a strong effect of its own | 150; 2,000 | 0.802 | 0.790 | 0.790 |
+| | 150; 10,000 | 0.853 | 0.853 | 0.853 |
+| | 1,000; 20,000 | 0.839 | 0.837 | 0.824 |
+| has a weak one | 150; 10,000 | 0.056 | 0.051 | 0.051 |
+
+A thousand would help the third table, but every large column's ranks would then need two bytes. That cost was not measured.
+
+## Copied rows
+
+After oversampling, a row's copies lie in other folds and tell its label. With a column of ids, the held-out area under the curve was 0.50, as it is with `TargetEncoder`, where plain codes had 0.84.
+Copies must share a fold, so the fold must come from the row's features. But equal rows may also be separate observations, as in a table of a product and its price,
+and then each value would fall into one fold and learn nothing. No row shows which it is, so the table decides, from the 16,384 groups of equal rows with the least hashes.
+
+- Copies agree on their target, and separate observations often do not. Rows with the usual target agree by chance, so only the others count.
+- A category that decides the target also makes equal rows that agree. My first rule pooled such a column, and a test with four values lost everything.
+  So the numbers must tell most groups apart, or else the groups must look resampled: a fifth of the rows are lone, and the others have about as many copies each.
+- A value whose rows then lie in one fold joins the pool. Otherwise "not in the pool" would be the label.
+
+The oversampled table now scores 0.83. Looking for copies costs 1.1 µs for a row of 100 features with 20 categories, once. A table without them keeps its folds.
+A table of values that each have one fixed row of numbers and one fixed target cannot be told from copies, and its categories are pooled. Copies that differ in a column, such as a row number, are not found.
+
+**The test for this found an older leak.** A fold's mean was the whole sum less the fold's own. Many values have exactly equal means, and an edge between two ranks then falls on that very number.
+The subtraction's rounding error depended on the row's own label, and decided its side. On a table of noise, the category got 28% of the importance. The other folds are now added up without the row's own.
+
+## Uneven weights
+
+| R², or the area under the curve | Weighted means | Unweighted means | The one that foretells better |
+|---|---|---|---|
+| Lognormal weights that say nothing of the target. `TargetEncoder` has 0.57 | 0.47 | not kept | 0.59 |
+| A row of clicks and a row of misses for each ad, weighed by their numbers | 0.70 | 0.52 | 0.70 |
+
+Each serves one kind of table, so a weighted table is summed both ways. The one is taken whose means, each without the row's own fold, correlate better with the weighted target.
+That is one bit for a column, and doubles a weighted table's sums. I did not try shrinking by the effective number of rows: the first table's values have about two each, which no shrinkage can mend.
+
 ## Many classes
 
 The wrong guess was the textbook's rule, the first principal component of the values' class shares. It puts values of different classes side by side.
@@ -67,7 +108,7 @@ The last column was chosen. It gives up five points on two generated tables, and
 
 ## Summaries that merge
 
-- **A fold comes from the row's place.** From its contents, a table with few features would put all rows with one value and label into one fold. From the place modulo five,
+- **A fold comes from the row's place,** unless the table has copies. From its contents, a table with few features would put all rows with one value and label into one fold. From the place modulo five,
   a panel of 1,000 shops would put each shop into one. So the place is hashed, which needs the census's row counts first.
 - **Which values are kept** comes from Misra and Gries's summary. Its counts depend on the cutting once it overflows, but every value above a known share survives any cutting. So those
   are counted again exactly, and only they are kept. Keeping the values of least hash would need no second count, but would drop a long-tailed column's commonest values.

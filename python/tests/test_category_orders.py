@@ -96,6 +96,18 @@ def test_the_ranks_of_training_rows_do_not_tell_their_own_labels(classes):
     assert numpy.corrcoef(ranks_for_new(order, cells), targets)[0, 1] > 0.2
 
 
+@pytest.mark.parametrize("share", [0.05, 0.13, 0.3, 0.42])
+def test_nor_does_the_rounding_of_their_means(share):
+    cells, folds = numpy.arange(10_000).repeat(2), folds_of(20_000)
+    targets = (numpy.random.default_rng(0).random(20_000) < share).astype(int)
+    order = order_of(cells, targets, 2)
+    slots = texts_of(cells).slots_in(order.vocabulary)
+    are_alike = (
+        (targets.reshape(-1, 2)[:, ::-1].ravel() == 0) & (slots > 64) & numpy.diff(folds)[::2].repeat(2).astype(bool)
+    )
+    assert len(set(order.in_training(slots, folds)[are_alike])) == 1
+
+
 @pytest.mark.parametrize(("offset", "unit"), [(0, 1), (1e9, 1), (-5e-100, 1e-100), (0, 1e130)])
 def test_values_are_ordered_by_their_means_at_any_scale(offset, unit):
     random = numpy.random.default_rng(0)
@@ -111,12 +123,14 @@ def test_with_many_classes_the_values_of_a_class_stand_together():
     assert (numpy.diff(ranks.argsort() % 30) >= 0).all()
 
 
-def test_common_values_with_one_mean_stay_apart():
-    cells = numpy.arange(8).repeat(500)
-    order = order_of(cells, numpy.arange(4000) % 2, 2)
-    assert len(set(ranks_for_new(order, numpy.arange(8)))) == 8
+@pytest.mark.parametrize("values", [8, 200])
+def test_common_values_with_one_mean_stay_apart(values):
+    cells = numpy.arange(values).repeat(500)
+    order = order_of(cells, numpy.arange(len(cells)) % 2, 2)
+    assert len(set(ranks_for_new(order, numpy.arange(values)))) == values
     assert (
-        order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(4000)) == ranks_for_new(order, cells)
+        order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(len(cells)))
+        == ranks_for_new(order, cells)
     ).all()
 
 

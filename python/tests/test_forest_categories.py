@@ -107,6 +107,43 @@ def test_an_aggregated_tables_weights_decide_the_order():
     assert numpy.corrcoef(model.predict_proba(X[: len(ads)])[:, 1], clicks)[0, 1] > 0.5
 
 
+@pytest.mark.parametrize("kind", [RandomForestRegressor, RandomForestClassifier])
+def test_very_uneven_weights_do_not_blur_the_order(kind):
+    X, effects, random = effects_of_values(0)
+    y = effects + random.normal(size=len(X))
+    model = kind(1, max_depth=1, growth="levels", random_state=0)
+    model.fit(X, y if kind is RandomForestRegressor else y > 0, random.lognormal(0, 2.5, len(X)))
+    ranks = model.to_sklearn()[:-1].transform(X)[:, 0].astype(float)
+    assert numpy.corrcoef(ranks, effects)[0, 1] > 0.9
+
+
+@pytest.mark.parametrize("copied", ["positives", "all"])
+@pytest.mark.parametrize("values", [8000, 10**9])
+def test_copied_rows_do_not_give_their_labels_away(tmp_path, copied, values):
+    random = numpy.random.default_rng(0)
+    table = pandas.DataFrame({"id": random.integers(values, size=20_000).astype(str), "x": random.normal(size=20_000)})
+    if copied == "positives":
+        table["x"] = table.x.round()
+    table["y"] = table.x + random.normal(size=20_000) > 1.5
+    old, new = table[:10_000], table[10_000:].assign(id="new")
+    old = pandas.concat([old, *[old[old.y | (copied == "all")]] * 4])
+    model = RandomForestClassifier(10, max_depth=3, max_features=None, growth="levels", random_state=0)
+    expected = answers(model.fit(old, old.y, exclude=["y"]), new)
+    assert model.feature_importances_[0] < 0.1
+    for number, first in enumerate(range(0, len(old), 3333)):
+        old[first : first + 3333].to_parquet(tmp_path / f"{number:02}", index=False)
+    assert answers(model.fit(tmp_path, "y"), new) == expected
+
+
+@pytest.mark.parametrize("beside", ["nothing", "its price"])
+def test_equal_rows_that_are_no_copies_still_order_a_category(beside):
+    X, effects, random = effects_of_values(0)
+    X["x"] = 0 if beside == "nothing" else X.value.astype(int)
+    y = effects + (beside != "nothing") * random.normal(size=len(X)) > 0
+    model = RandomForestClassifier(1, max_depth=1, max_features=None, growth="levels", random_state=0)
+    assert model.fit(X, y).score(X, effects > 0) > 0.85
+
+
 def test_races_with_one_runner_do_not_make_every_new_race_a_sure_win():
     races = numpy.arange(2000).repeat(numpy.random.default_rng(0).integers(1, 9, 2000))
     model = RandomForestClassifier(10, min_samples_leaf=5, growth="levels", random_state=0)

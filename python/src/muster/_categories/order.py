@@ -13,6 +13,8 @@ from .sums import FOLDS, Scale, Sums
 
 #: So many of the commonest values keep places of their own, for they may matter only beside another feature.
 _COMMON_VALUES = 64
+#: All of a column's values do, if their ranks still about fit a byte, and they have so many rows on average.
+_MOST_VALUES_APART, _FEWEST_ROWS_APART = 240, 30
 #: Their effects are rounded to so many standard errors, so that a value's folds seldom stand apart.
 _ERRORS_TO_A_STEP = 3
 #: Effects are cut into so many steps of equal weight, and as many of equal width. The ranks then mostly fit a byte.
@@ -31,22 +33,31 @@ class Order(NamedTuple):
     ranks: Array
 
     @staticmethod
-    def of(vocabulary: Any, sums: Sums, scale: Scale) -> Order:
-        slots = len(vocabulary) + 1
-        effects = _Effects(sums, scale, slots)
+    def of(
+        vocabulary: Any, sums: Sums, scale: Scale, unweighted: Sums | None = None, has_copies: bool = False
+    ) -> Order:
+        slots, ways = len(vocabulary) + 1, [(sums, scale)]
+        if unweighted is not None:
+            ways.insert(0, (unweighted, scale.unweighted()))
+        # A value whose rows are all copies of one is no better than an id.
+        lone = ways[0][0].slots_in_one_fold(scale.classes) if has_copies else numpy.zeros(0, int)
+        each = [_Effects(own.pooled(lone, scale.classes) if has_copies else own, its, slots) for own, its in ways]
+        # Weights that only say which rows matter blur the means. Those of an aggregated table are what it tells.
+        effects = max(each, key=each[-1].foretold_by) if len(each) > 1 else each[0]
         if numpy.count_nonzero(effects.rows.sum(axis=1)) < 2:
             return Order(vocabulary, numpy.zeros((slots, FOLDS + 1), numpy.uint8))
         keys = _keys(effects, None)
         if 2 < scale.classes <= _MOST_CLASSES_IN_LINE:
             keys = max(keys, _keys(effects, effects.main_direction()), key=effects.told_by)
-        keys *= _COMMON_VALUES + 2
-        common, rows = keys[: _COMMON_VALUES + 1], effects.rows[: _COMMON_VALUES + 1]
+        keys *= effects.common + 2
+        common, rows = keys[: effects.common + 1], effects.rows[: effects.common + 1]
         common += numpy.arange(1, len(common) + 1)[:, None]
         # A new row goes where most of its value's training rows went.
         company = ((common[:, :FOLDS, None] == common[:, None, :FOLDS]) * rows[:, None]).sum(axis=2)
         common[:, FOLDS] = common[numpy.arange(len(common)), company.argmax(axis=1)]
         if effects.are_too_alike:
-            keys[0] = keys[_COMMON_VALUES + 1 :] = 0
+            keys[0] = keys[effects.common + 1 :] = 0
+        keys[lone] = keys[0]
         ranks = numpy.append(0, (numpy.bincount(keys.ravel()) > 0).cumsum())[keys]
         return Order(vocabulary, ranks.astype(numpy.min_scalar_type(ranks.max())))
 
@@ -64,6 +75,8 @@ class _Effects:
         weights, self._amounts = sums.amounts[[0, -1]] * (scale.rows / total)
         #: The weight of each slot and fold, in rows of the mean weight.
         self.rows = numpy.bincount(self._cells, weights, slots * FOLDS).reshape(slots, FOLDS)
+        are_all_common = slots <= min(_MOST_VALUES_APART + 1, scale.rows / _FEWEST_ROWS_APART)
+        self.common = max(_COMMON_VALUES, slots * are_all_common)
         self._means = numpy.bincount(self._channel, self._amounts, self._channels) / scale.rows
         variances = ((self._means if scale.classes else sums.squares / total) - self._means**2).clip(min=1e-300)
         within, between, is_too_even = self._spread(variances.sum(), scale.rows)
@@ -80,17 +93,15 @@ class _Effects:
         With a direction, or with few classes, there is only how far the value lies along one line.
         """
         for first, rows, deviations in self._deviations():
-            all_rows, whole = rows.sum(axis=1, keepdims=True), deviations.sum(axis=1, keepdims=True)
-            others = numpy.append(all_rows - rows, all_rows, axis=1) + self._shrinkage
-            effects = numpy.append(whole - deviations, whole, axis=1) / others[..., None]
-            common = slice(max(0, _COMMON_VALUES + 1 - first))
+            all_rows, effects = rows.sum(axis=1, keepdims=True), self._out_of_fold(rows, deviations)
+            common = slice(max(0, self.common + 1 - first))
             errors = numpy.sqrt(all_rows[common] * self._within) / (all_rows[common] + self._shrinkage)
             step = numpy.maximum(_ERRORS_TO_A_STEP * errors, self._least_step)[:, None]
             effects[common] = (effects[common] / step).round() * step
             if self._channels <= 2:
-                yield numpy.zeros(others.shape, numpy.int64), effects[..., -1]
+                yield numpy.zeros(effects.shape[:2], numpy.int64), effects[..., -1]
             elif direction is not None:
-                yield numpy.zeros(others.shape, numpy.int64), (effects * direction).sum(axis=2)
+                yield numpy.zeros(effects.shape[:2], numpy.int64), (effects * direction).sum(axis=2)
             else:
                 effects /= self._deviations_of_classes  # Or a rare class would never be the furthest.
                 sizes = effects.max(axis=2)
@@ -115,6 +126,19 @@ class _Effects:
         is_possible = expected.ravel() > 0
         return float(((found - expected.ravel())[is_possible] ** 2 / expected.ravel()[is_possible] - 1).sum())
 
+    def foretold_by(self, other: _Effects) -> float:
+        """How much of these rows' variance the other's effects explain, where each leaves out the row's own fold."""
+        products, squares = numpy.zeros((2, self._channels))
+        for (_, rows, deviations), (_, other_rows, others) in zip(self._deviations(), other._deviations()):
+            effects = other._out_of_fold(other_rows, others)[:, :FOLDS]
+            products += (effects * deviations).sum(axis=(0, 1))
+            squares += (effects**2 * rows[..., None]).sum(axis=(0, 1))
+        return float(((products.clip(min=0) / self._deviations_of_classes) ** 2 / squares.clip(min=1e-300)).sum())
+
+    def _out_of_fold(self, rows: Array, deviations: Array) -> Array:
+        effects: Array = _of_other_folds(deviations) / (_of_other_folds(rows) + self._shrinkage)[..., None]
+        return effects
+
     def _deviations(self) -> Iterator[tuple[int, Array, Array]]:
         """For some slots at a time, since many classes would not fit in memory."""
         count = max(1, _CELLS_AT_ONCE // (FOLDS * self._channels))
@@ -136,6 +160,15 @@ class _Effects:
         others = sum(own[0 if first else 1 :].sum(axis=(0, 1)) for first, _, own in self._deviations())
         apart = (squares[1:] / counts[1:].clip(min=1e-9)).sum() - numpy.sum(others**2) / max(1e-9, counts[1:].sum())
         return within, between, apart < (groups - 2 - _DEVIATIONS * math.sqrt(2 * groups)) * within
+
+
+def _of_other_folds(by_fold: Array) -> Array:
+    """And last of all folds. Subtracting a fold from the whole would leave its labels in the rounding errors."""
+    sums = numpy.zeros((len(by_fold), FOLDS + 1, *by_fold.shape[2:]))
+    for fold in range(FOLDS):
+        sums[:, :fold] += by_fold[:, fold, None]
+        sums[:, fold + 1 :] += by_fold[:, fold, None]
+    return sums
 
 
 def _keys(effects: _Effects, direction: Array | None) -> Array:

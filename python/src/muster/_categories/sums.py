@@ -30,6 +30,9 @@ class Scale(NamedTuple):
     lowest: float
     highest: float
 
+    def unweighted(self) -> Scale:
+        return self._replace(total_weight=self.rows)
+
     def amounts(self, targets: Array, weights: Array | None) -> Array:
         """A row for the weights, and in a regression two more for the weighted targets and their squares."""
         if self.classes and weights is None:
@@ -54,6 +57,14 @@ class Sums(NamedTuple):
     def merged(self, other: Sums) -> Sums:
         keys, amounts = numpy.append(self.keys, other.keys), numpy.append(self.amounts, other.amounts, axis=1)
         return Sums(*_by_key(keys, amounts), self.squares + other.squares)
+
+    def pooled(self, slots: Array, classes: int) -> Sums:
+        """As if these slots' rows were in slot 0."""
+        slot, within = numpy.divmod(self.keys, FOLDS * max(1, classes))
+        return Sums(*_by_key(numpy.where(numpy.isin(slot, slots), within, self.keys), self.amounts), self.squares)
+
+    def slots_in_one_fold(self, classes: int) -> Array:
+        return numpy.flatnonzero(numpy.bincount(numpy.unique(self.keys // max(1, classes)) // FOLDS) == 1)
 
     def __reduce__(self) -> Any:
         return _unpacked, (_narrowed(numpy.diff(self.keys, prepend=0)), _narrowed(self.amounts), self.squares)

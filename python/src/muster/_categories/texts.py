@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, Callable, NamedTuple, TypeVar
 
 import numpy
@@ -18,6 +18,7 @@ GAPS = "None", "nan", "<NA>"
 #: One reader of a CSV file keeps these around a cell, and another drops them.
 PADDING = " \t"
 _MOST_THREADS = 8
+_MASKS = numpy.array([(1 << 8 * length) - 1 for length in range(9)], numpy.uint64)
 
 T = TypeVar("T")
 
@@ -58,6 +59,17 @@ class Texts(NamedTuple):
         _, offsets, data = self.values.buffers()
         ends = numpy.frombuffer(offsets, numpy.int64, len(self.values) + 1)
         return b"".join(hashlib.sha256(part).digest()[:16] for part in (ends.data, data[: ends[-1]], self.which.data))
+
+    def marks(self) -> Iterator[Array]:
+        """Numbers that tell the values apart: their lengths, and all their bytes up to 32, or else some."""
+        _, offsets, data = self.values.buffers()
+        ends = numpy.frombuffer(offsets, numpy.int64, len(self.values) + 1)
+        padded, lengths = bytes(data[: ends[-1]]) + bytes(8), numpy.diff(ends)
+        words: Array = numpy.ndarray(len(padded) - 7, "<u8", padded, strides=1)
+        masks, slack = _MASKS[lengths.clip(max=8)], (lengths - 8).clip(min=0)
+        yield lengths.view(numpy.uint64)
+        for third in range(4):
+            yield words[ends[:-1] + slack * third // 3] & masks
 
     def slots_in(self, vocabulary: Any) -> Array:
         """Each row's value's place, counted from 1. Slot 0 is the pool of all other values."""
