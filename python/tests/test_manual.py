@@ -44,3 +44,18 @@ def test_the_page_on_forests(run):
 
 def test_the_page_on_tasks(run):
     assert output_of(python("-c", examples("docs/tasks.md"))).split() == ["90", "21253400"]
+
+
+def test_the_guide_to_rounds_prints_what_it_says(run, tmp_path):
+    program = tmp_path / "rounds.py"
+    program.write_text(examples("docs/rounds.md"))
+    said = re.search(r"```text\n(.*?)```", (ROOT / "docs/rounds.md").read_text(encoding="utf-8"), re.S)[1]
+    assert output_of(python(program)) in {said.replace("tree 5", f"tree {tree}") for tree in range(4, 8)}
+
+
+def test_the_page_on_namespaces(run):
+    assert output_of(python("-c", examples("docs/namespaces.md"))) == "1\n"
+
+
+def test_the_page_on_errors(run):
+    assert output_of(python("-c", examples("docs/errors.md"))) == "True\n"
