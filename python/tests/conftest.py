@@ -1,5 +1,6 @@
 import contextlib
 import importlib.util
+import itertools
 import json
 import os
 import random
@@ -20,6 +21,10 @@ import muster
 
 ROOT = Path(__file__).resolve().parents[2]
 CLUSTER_FIXTURES = {"cluster", "doomed_cluster", "lone_node", "other", "s3", "secured", "upgraded"}
+#: A node also listens for Redis and HTTP.
+NODE_PORT_OFFSETS = (0, 1000, 2000)
+#: With those offsets they meet neither each other, nor the Java tests' ports, nor those of outgoing connections.
+PORT_BLOCKS = [range(first, first + 1000) for first in (11000, 14000, 17000)]
 
 # These nodes do not live long enough to repay the optimizing compiler.
 os.environ.setdefault("MUSTER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xms64m")
@@ -92,15 +97,23 @@ def reports_of(client):
     return reports
 
 
+def own_ports(process, processes):
+    """Each process of a parallel run has its own, since a port is free while its node is down."""
+    each_in_block = -(-processes // len(PORT_BLOCKS))
+    block, place = divmod(process, each_in_block)
+    size = len(PORT_BLOCKS[block]) // each_in_block
+    return PORT_BLOCKS[block][place * size :][:size]
+
+
 def free_ports(count):
-    """The first of `count` in a row, below those that the system gives to outgoing connections."""
-    # Each process of a parallel run has its own, since a port is free while its node is down.
-    lowest = 13000 + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw3").removeprefix("gw"))
-    firsts = range(lowest, lowest + 100 - count, count)
+    """The first of `count` in a row."""
+    process = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    processes = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")) + 8  # A crashed one's successor has a new number.
+    firsts = own_ports(process % processes, processes)[:-count:count]
     for first in random.sample(firsts, min(20, len(firsts))):
         with contextlib.ExitStack() as held, contextlib.suppress(OSError):
-            for port in range(first, first + count):
-                held.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            for port, offset in itertools.product(range(first, first + count), NODE_PORT_OFFSETS):
+                held.enter_context(socket.socket()).bind(("127.0.0.1", port + offset))
             return first
     raise OSError("no free ports")
 
