@@ -82,9 +82,14 @@ class BlockingDriver(Driver):
             StandIn(self._turn_of_stand_in).start()
 
     def watch(self, link: Link) -> None:
-        self._watched = None
+        self._discard_watched()
 
     def unwatch(self, link: Link) -> None:
+        self._discard_watched()
+
+    def _discard_watched(self) -> None:
+        if self._watched is not None:
+            self._watched.discard()
         self._watched = None
 
     def _interrupted_waiter(self) -> _Waiter | None:
@@ -150,7 +155,7 @@ class BlockingDriver(Driver):
         leader, stalled, waiter.stalled_leader = self._leader, waiter.stalled_leader, None
         if leader is None or (leader is not waiter and (leader is stalled or leader.cannot_lead(waiter))):
             if leader is not None:
-                self._watched = None  # One poll object cannot be in two polls.
+                self._discard_watched()  # One poll object cannot be in two polls.
             self._leader = waiter
             self._followers.pop(waiter.request, None)
         if waiter is self._leader:
@@ -248,7 +253,8 @@ class BlockingDriver(Driver):
         if self._followers:
             wake(next(iter(self._followers.values())))
         elif self.engine.refusal is not None and self._alarm is not None:
-            alarm, self._alarm, self._watched = self._alarm, None, None
+            self._discard_watched()
+            alarm, self._alarm = self._alarm, None
             for end in alarm:
                 end.close()
 

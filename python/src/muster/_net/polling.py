@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import select
 import socket
+import threading  # Its names are looked up late, since eventlet may replace them after this import.
 from importlib import import_module
 
-from .._typing import TYPE_CHECKING
-from .interrupts import is_from_system
+from .._typing import TYPE_CHECKING, Any
+from .turns import wake
 
 if TYPE_CHECKING:
     from .._engine.channel import Channel
@@ -15,6 +16,8 @@ if TYPE_CHECKING:
 
 POLLIN = 1
 POLLOUT = 4
+#: With none at all, eventlet would let no other green thread run.
+_SHORTEST_SLEEP = 1e-6
 
 
 class Watched:
@@ -30,7 +33,12 @@ class Watched:
 
     def peek(self) -> list[tuple[int, int]]:
         """What has happened so far. Another thread may be waiting for the same sockets."""
-        return self.poll.peek() if isinstance(self.poll, _SelectPoll) else self.poll.poll(0)
+        return self.poll.peek() if isinstance(self.poll, _EventletPoll) else self.poll.poll(0)
+
+    def discard(self) -> None:
+        """It comes before any of the sockets is closed or watched anew."""
+        if isinstance(self.poll, _EventletPoll):
+            self.poll.discard()
 
     def serve(self, events: list[tuple[int, int]]) -> None:
         for descriptor, mask in events:
@@ -39,34 +47,53 @@ class Watched:
                 link.on_ready(mask != POLLOUT, bool(mask & POLLOUT))
 
 
-def _new_poll() -> select.poll | _SelectPoll:
-    return select.poll() if hasattr(select, "poll") else _SelectPoll()
+def _new_poll() -> select.poll | _EventletPoll:
+    return select.poll() if hasattr(select, "poll") else _EventletPoll()
 
 
-class _SelectPoll:
-    """Eventlet's `select` lets other green threads run, and has no limit on descriptors' numbers."""
+class _EventletPoll:
+    """It listens at eventlet's hub by itself, since eventlet's `select` cannot be ended from outside.
+
+    The hub allows a socket one listener, and breaks if a socket is closed while it has any.
+    """
 
     def __init__(self) -> None:
-        self._reading: list[int] = []
-        self._writing: list[int] = []
+        self._system: select.poll = import_module("eventlet.patcher").original("select").poll()
+        self._masks: dict[int, int] = {}
+        self._hub: Any = None
+        self._listeners: list[object] = []
+        self._sleep = threading.Lock()
+        self._is_discarded = False
 
     def register(self, watched: socket.socket, mask: int) -> None:
-        self._reading.append(watched.fileno())
-        if mask & POLLOUT:
-            self._writing.append(watched.fileno())
+        self._system.register(watched, mask)
+        self._masks[watched.fileno()] = mask
 
     def peek(self) -> list[tuple[int, int]]:
-        """Past eventlet, which allows a socket only one reader at a time."""
-        poll: select.poll = import_module("eventlet.patcher").original("select").poll()
-        for descriptor in self._reading:
-            poll.register(descriptor, POLLIN | (POLLOUT if descriptor in self._writing else 0))
-        return poll.poll(0)
+        return self._system.poll(0)
 
     def poll(self, millis: float) -> list[tuple[int, int]]:
-        try:
-            readable, writable, _ = select.select(self._reading, self._writing, [], millis / 1000)
-        except OSError as error:  # Another green thread has closed one of the sockets, and the caller will look again.
-            if not is_from_system(error):
-                raise
+        if self._is_discarded:
             return []
-        return [(ready, POLLIN) for ready in readable] + [(ready, POLLOUT) for ready in writable]
+        hub = self._hub = import_module("eventlet.hubs").get_hub()
+        self._sleep.acquire(blocking=False)
+        try:
+            for descriptor, mask in self._masks.items():
+                for kind in (hub.READ, hub.WRITE) if mask & POLLOUT else (hub.READ,):
+                    self._listeners.append(hub.add(kind, descriptor, self._wake, self._wake, self._wake))
+            self._sleep.acquire(timeout=max(millis / 1000, _SHORTEST_SLEEP))
+        finally:
+            self._stop_listening()
+        return self.peek()
+
+    def discard(self) -> None:
+        self._is_discarded = True
+        self._stop_listening()
+        self._wake()
+
+    def _wake(self, *_: object) -> None:
+        wake(self._sleep)
+
+    def _stop_listening(self) -> None:
+        while self._listeners:
+            self._hub.remove(self._listeners.pop())
