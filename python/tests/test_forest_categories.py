@@ -321,3 +321,18 @@ def test_the_features_are_logged_and_asked_of_whoever_predicts(caplog):
     with pytest.raises(ValueError, match="need files, or a data frame"):
         model.fit([[0]], [0], exclude=["a"])
     assert model.fit([[0]], [3]).predict([[0]]).tolist() == [3]
+
+
+@pytest.mark.parametrize("classes", [30, 200])
+def test_a_category_that_decides_among_many_classes_is_not_lost_among_noise(growth, classes):
+    def rows(seed):
+        random = numpy.random.default_rng(seed)
+        frame = pandas.DataFrame(random.normal(size=(20 * classes + 1000, 15))).add_prefix("noise")
+        codes = random.integers(classes, size=len(frame))
+        labels = numpy.where(random.random(len(frame)) < 0.15, random.integers(classes, size=len(frame)), codes)
+        return frame.assign(code=[f"c{code}" for code in codes]), labels
+
+    model = RandomForestClassifier(10, min_samples_leaf=3, growth=growth, random_state=0).fit(*rows(0))
+    assert model.score(*rows(1)) > 0.82  # At best 0.85.
+    assert model.feature_importances_.shape == (16,)
+    assert model.to_sklearn().score(*rows(1)) == model.score(*rows(1))

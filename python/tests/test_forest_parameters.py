@@ -168,3 +168,18 @@ def test_a_class_weight_that_is_whole_repeats_no_row(growth):
     X = numpy.random.default_rng(0).normal(size=(2000, 2))
     model = RandomForestClassifier(30, class_weight={False: 1, True: 15}, oob_score=True, growth=growth, random_state=0)
     assert not numpy.isnan(model.fit(X, X[:, 0] > 1).oob_decision_function_).any()
+
+
+@pytest.mark.parametrize("divisor", [10, 1 / 1.01])
+def test_small_whole_weights_give_the_model_of_any_other_scale(growth, divisor):
+    (X, y), weights = table(2000, 0), numpy.random.default_rng(0).integers(12, size=2000)
+    model = RandomForestRegressor(30, min_samples_leaf=5, oob_score=True, growth=growth, random_state=0)
+    whole, scaled = (model.fit(X, y, own).oob_prediction_ for own in (weights, weights / divisor))
+    assert numpy.mean(abs(whole - scaled)) < 0.02 * y.std()
+
+
+def test_a_whole_class_weight_is_that_weight_of_its_rows(growth):
+    X, y = table(2000, 2)
+    model = RandomForestClassifier(5, growth=growth, random_state=0)
+    expected = model.fit(X, y, 1 + 14 * y).predict_proba(X)
+    assert model.set_params(class_weight={0: 1, 1: 15}).fit(X, y).predict_proba(X).tolist() == expected.tolist()

@@ -77,7 +77,7 @@ def test_a_share_of_the_rows_is_the_same_share_of_heavy_ones(growth, weight):
 
 
 @pytest.mark.parametrize("are_whole", [False, True])
-def test_weights_that_are_no_counts_give_one_model_at_any_scale(growth, are_whole):
+def test_weights_give_one_model_at_any_scale(growth, are_whole):
     X, y = table(RandomForestRegressor)
     weights = numpy.random.default_rng(0).uniform(500, 1500, len(y)).round(0 if are_whole else 9)
     forest = RandomForestRegressor(20, min_samples_leaf=20, oob_score=True, growth=growth, random_state=0)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from .loops.layout import GAP, Rule
 from .recipe import Recipe
 from .rows import MOST_DRAWS, Array, Lots, Rows, power_of_two_above
 from .summary import Summary
+from .tries import with_entries
 
 _CELLS_AT_ONCE, _FEWEST_ROWS_AT_ONCE = 1 << 16, 128
 #: scikit-learn takes a node for pure if its targets deviate by less.
@@ -47,14 +49,15 @@ class Binning:
     Nodes try a feature more often if it needs finer bins, as it takes more splits to learn.
     """
 
-    def __init__(self, recipe: Recipe, summary: Summary, edges: Edges, has_weights: bool) -> None:
+    def __init__(
+        self, recipe: Recipe, summary: Summary, edges: Edges, has_weights: bool, further: dict[int, int] | None = None
+    ) -> None:
+        """`further` has the further entries of categories."""
         self.recipe = recipe
         columns = [edges.wide.get(feature, own) for feature, own in enumerate(edges.usual)]
-        entries = list(range(len(columns)))
-        for feature, count in edges.finer.items():
-            entries += [feature] * math.ceil(count / (MOST_BINS - 1))
-        #: The columns that nodes choose from, and how many of these entries each tries: the recipe's share.
-        self.entries, self.tries = numpy.array(entries), -(-recipe.max_features * len(entries) // len(edges.usual))
+        finer = Counter({feature: math.ceil(count / (MOST_BINS - 1)) for feature, count in edges.finer.items()})
+        #: The columns that nodes choose from, and how many of these entries each tries.
+        self.entries, self.tries = with_entries(recipe, len(columns), finer | Counter(further))
         #: By column: its bin of gaps, where it begins in a row, and both in the other order.
         self.gaps = numpy.array([max(GAP, (1 << (len(own) + 1).bit_length()) - 1) for own in columns])
         *offsets, self.row_bytes = numpy.append(0, (1 + (self.gaps > GAP)).cumsum()).tolist()

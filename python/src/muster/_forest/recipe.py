@@ -19,13 +19,15 @@ class Recipe(NamedTuple):
     max_bins: int
     #: A lighter row is drawn less often, and then has this weight.
     least_weight: float
-    #: A row is drawn as this many lighter ones at most. It is 1 unless the weights are counts.
+    #: A row is drawn as this many lighter ones at most. It is 1 in all but the smallest tables.
     most_copies: int
     #: How often a tree draws a row, on average. It is 1 at most.
     sample_share: float = 1.0
     #: In place of Gini's impurity.
     by_entropy: bool = False
     min_impurity_decrease: float = 0.0
+    #: The features whose values are ranks.
+    categories: tuple[int, ...] = ()
 
     @property
     def drawn_share(self) -> float:

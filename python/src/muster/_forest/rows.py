@@ -14,8 +14,6 @@ import numpy
 from .loops.layout import Array as Array
 from .recipe import Recipe
 
-#: Weights are counts if all are whole and none is above this. Each then means the same as repeating its row.
-MOST_COPIES = 16
 #: The most often that one copy is drawn.
 MOST_DRAWS = 8
 #: With which a driver prepares a table.

@@ -9,16 +9,16 @@ from typing import NamedTuple
 
 import numpy
 
-from .rows import MOST_COPIES, Array, Rows, power_of_two_above
+from .rows import Array, Rows
 
 _MOST_TINY_CELLS = 1 << 20
+#: A row is drawn as several only in a table that weighs a fraction of the second, and never as more than the first.
+_MOST_COPIES, _WEIGHT_WITHOUT_COPIES = 16, 256
 
 
 class Summary(NamedTuple):
     row_count: int
     feature_count: int
-    #: Whether all weights are whole, and few enough to draw a row as that many.
-    has_counts: bool
     total_weight: float
     #: The least weight of the rows that have any.
     lightest_weight: float
@@ -36,7 +36,6 @@ class Summary(NamedTuple):
         return Summary(
             len(rows.targets),
             rows.features.shape[1],
-            bool((rows.copies(MOST_COPIES) == weights).all()),
             float(weights.sum()),
             float(weights.min(initial=numpy.inf, where=weights > 0)),
             float(targets.min()) if len(targets) else math.inf,
@@ -49,7 +48,6 @@ class Summary(NamedTuple):
         return Summary(
             sum(part.row_count for part in parts),
             parts[0].feature_count,
-            all(part.has_counts for part in parts),
             math.fsum(part.total_weight for part in parts),
             min(part.lightest_weight for part in parts),
             min(part.lowest_target for part in parts),
@@ -68,16 +66,23 @@ class Summary(NamedTuple):
 
     @property
     def most_copies(self) -> int:
-        return MOST_COPIES if self.has_counts and self.total_weight > self.weighted_count else 1
+        """Trees that draw heavy rows as several differ too little, so this falls to 1 as a table grows.
 
-    def usual_weight(self, sample_share: float) -> float:
-        """A tree that draws a share of the rows draws them by their weights over this, so it must then be the mean."""
-        mean = self.total_weight / self.weighted_count
-        return 1.0 if self.has_counts else mean if sample_share < 1 else power_of_two_above(mean) / 2
+        In the very smallest, a whole weight gives just the model of repeating its row, as scikit-learn's checks ask.
+        """
+        if self.total_weight <= self.weighted_count:
+            return 1
+        return max(1, min(_MOST_COPIES, int(_WEIGHT_WITHOUT_COPIES / self.total_weight)))
+
+    @property
+    def copy_count(self) -> float:
+        """About how many copies all rows have. A tree draws as many, unless `max_samples` says otherwise."""
+        return max(self.weighted_count, min(self.total_weight, self.weighted_count * self.most_copies))
 
     def rounded(self) -> Summary:
         """The total weight's last bits depend on how the rows are cut, and would choose a scale at a power of two."""
-        return self._replace(total_weight=float(f"{self.total_weight:.12g}"))
+        fraction, exponent = math.frexp(self.total_weight)
+        return self._replace(total_weight=float(numpy.ldexp(numpy.rint(fraction * 2**40), exponent - 40)))
 
     def renumbered(self, class_numbers: Array) -> Summary:
         strata: Counter[int] = Counter()

@@ -246,8 +246,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
 
     def _recipe(self, seeds: tuple[int, ...], summary: Summary, growth: str) -> Recipe:
         # Levels count each copy of a row against the limits on samples.
-        has_copies = growth == "levels" and summary.has_counts
-        rows = max(summary.row_count, summary.total_weight) if has_copies else summary.row_count
+        rows = max(summary.row_count, summary.copy_count) if growth == "levels" else summary.row_count
 
         def of_rows(limit: float) -> int:
             return int(limit) if isinstance(limit, Integral) else math.ceil(limit * rows)
@@ -266,17 +265,18 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             max(2, of_rows(self.min_samples_split)),
             of_rows(self.min_samples_leaf),
             self.max_bins,
-            summary.usual_weight(self._sample_share(summary)) if self.bootstrap else 0.0,
+            summary.total_weight / summary.copy_count if self.bootstrap else 0.0,
             summary.most_copies,
             self._sample_share(summary),
             self.criterion in ("entropy", "log_loss"),
             float(self.min_impurity_decrease),
+            tuple(self._categories),
         )
 
     def _sample_share(self, summary: Summary) -> float:
         if not isinstance(self.max_samples, Integral):
             return float(self.max_samples or 1)
-        rows = summary.total_weight if summary.has_counts else summary.weighted_count
+        rows = summary.copy_count
         if int(self.max_samples) > max(rows, summary.row_count):
             raise ValueError(f"max_samples is {self.max_samples}, but the table has only {summary.row_count} rows")
         return min(1.0, int(self.max_samples) / rows)

@@ -27,6 +27,7 @@ from .._forest.shelf import FolderShelf, Parcel, Shelf
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
 from .._forest.summary import Summary
 from .._forest.table import grow_tree, has_room
+from .._forest.tries import further_entries
 from .._forest.warming import load_growing_loops, load_survey_loops
 from .._record.fits import FitProgress
 from .._run.run import Run
@@ -106,11 +107,9 @@ class Training(ExitStack):
         """After `rank`, since a rare class's heavy rows would make a value's mean seem surer than it is."""
         if (held := self._held) is not None:
             totals = partial(numpy.bincount, held.targets, held.weights, len(classes))
-            summary = self.hold(held.weighed(factors_for(class_weight, classes, totals)))
-        else:
-            self._census.weigh(factors_for(class_weight, classes, self._census.class_totals))
-            summary = self._census.summary
-        self._summary = summary._replace(has_counts=False)  # A class's weight repeats no row, even if it is whole.
+            return self.hold(held.weighed(factors_for(class_weight, classes, totals)))
+        self._census.weigh(factors_for(class_weight, classes, self._census.class_totals))
+        self._summary = self._census.summary
         return self._summary
 
     def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
@@ -158,12 +157,13 @@ class Training(ExitStack):
             self._held = joined(list(filter(None, (own.rows(desk, is_last_use=True) for own in self._census.bundles))))
         seeds = self._recipe.seeds
         if self._cells_looked_at() <= _MOST_CELLS_FOR_THREAD * self._crew.local_cores:
-            job = self._recipe, self._held, Lots.of(self._held, self._recipe)
+            job = _trees.WholeJob.of(self._recipe, self._held)
             grown = self._on_local_cores().parcels(Stage("", _grow_whole, job, [[seed] for seed in seeds]))
         else:
             self._crew.prepare(len(seeds), import_module, _trees.__name__)
-            job = self._recipe, self._held, Lots.of(self._held, self._recipe)
-            grown = self._crew.map(_trees.grow_whole, job, self._batches(seeds))
+            grown = self._crew.map(
+                _trees.grow_whole, _trees.WholeJob.of(self._recipe, self._held), self._batches(seeds)
+            )
         return chain.from_iterable(grown)
 
     def _cells_looked_at(self) -> float:
@@ -243,7 +243,8 @@ class Training(ExitStack):
         shares = weights / weights.sum()
         mean = numpy.bincount(targets, shares, recipe.classes) if recipe.classes else numpy.array([targets @ shares])
         _log.debug("chose the edges")
-        return Binning(recipe, self._summary, edges, survey.sample.weights is not None), mean
+        further = further_entries(survey.sample._replace(weights=weights / survey.chances), recipe)
+        return Binning(recipe, self._summary, edges, survey.sample.weights is not None, further), mean
 
     def _grown(self, binning: Binning) -> Iterator[Parcel]:
         """Both ways give the same trees."""
@@ -256,5 +257,5 @@ class Training(ExitStack):
         return self._staff.parcels(stage)
 
 
-def _grow_whole(_desk: Desk, job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:
+def _grow_whole(_desk: Desk, job: _trees.WholeJob, seeds: Sequence[int]) -> list[Any]:
     return _trees.grow_whole(job, seeds)

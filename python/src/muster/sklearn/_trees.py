@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import copy
 import threading
 from collections import UserList
 from collections.abc import Sequence
-from typing import Any, Callable
+from typing import Any, Callable, NamedTuple
 
 import numpy
 from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
@@ -16,19 +17,50 @@ from .._forest.pruning import pruned
 from .._forest.recipe import Recipe
 from .._forest.rows import THREADS, Array, Lots, Rows
 from .._forest.table import Tree as BinnedTree
+from .._forest.tries import further_entries, with_entries
 from .._run.threads import map_on_threads
 
 
-def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:
-    recipe, rows, lots = job
+class WholeJob(NamedTuple):
+    recipe: Recipe
+    #: With a column for each entry.
+    rows: Rows
+    lots: Lots
+    #: The feature of each column, and how many columns a node tries.
+    entries: Array
+    tries: int
+
+    @staticmethod
+    def of(recipe: Recipe, rows: Rows) -> WholeJob:
+        features = rows.features.shape[1]
+        entries, tries = with_entries(recipe, features, further_entries(rows, recipe))
+        widened = rows if len(entries) == features else rows._replace(features=rows.features.take(entries, axis=1))
+        return WholeJob(recipe, widened, Lots.of(rows, recipe), entries, tries)
+
+
+def grow_whole(job: WholeJob, seeds: Sequence[int]) -> list[Any]:
+    recipe, rows, lots, entries, tries = job
     # scikit-learn's search for missing values refuses a read-only array, which a worker's shared one is.
     features = numpy.require(rows.features, requirements="W")
     trees = []
     for seed in seeds:
         draws = lots.draws(seed) if recipe.bootstrap else lots.copies
         weights = (draws if draws.any() else lots.copies) * lots.weight_of_a_copy(rows.weights)
-        trees.append(_unfitted(recipe, seed).fit(features, rows.targets, weights))
+        tree = _unfitted(recipe._replace(max_features=tries), seed).fit(features, rows.targets, weights)
+        width = int(entries.max()) + 1
+        trees.append(tree if width == len(entries) else renumbered(tree, entries, width))
     return trees
+
+
+def renumbered(tree: Any, numbers: Array, features: int) -> Any:
+    """A copy for a table of so many features, among which its own have those numbers."""
+    state, other = tree.tree_.__getstate__(), copy.copy(tree)
+    nodes = state["nodes"].copy()
+    nodes["feature"] = numpy.where(nodes["feature"] < 0, TREE_UNDEFINED, numbers[nodes["feature"].clip(0)])
+    other.n_features_in_, other.tree_ = features, Tree(features, tree.tree_.n_classes, 1)
+    other.max_features = other.max_features_ = min(tree.max_features_, features)
+    other.tree_.__setstate__({**state, "nodes": nodes})
+    return other
 
 
 class LazyTrees(UserList[Any]):
