@@ -336,3 +336,11 @@ def test_a_category_that_decides_among_many_classes_is_not_lost_among_noise(grow
     assert model.score(*rows(1)) > 0.82  # At best 0.85.
     assert model.feature_importances_.shape == (16,)
     assert model.to_sklearn().score(*rows(1)) == model.score(*rows(1))
+
+
+@pytest.mark.skipif(numpy.lib.NumpyVersion(numpy.__version__) < "2.2.3", reason="NumPy decodes only ASCII")
+@pytest.mark.parametrize("frame", [pandas.DataFrame, polars.DataFrame])
+def test_the_pipeline_takes_bytes_beyond_ascii(frame):
+    X = frame({"drink": ["café ".encode(), b"tea", None, "кофе".encode()] * 10})
+    model = RandomForestRegressor(1, bootstrap=False).fit(X, [0, 3, 1, 2] * 10)
+    assert pickle.loads(pickle.dumps(model.to_sklearn())).predict(X[:4]).tolist() == [0, 3, 1, 2]

@@ -99,6 +99,24 @@ def test_weights_whose_sum_cannot_be_scaled_are_refused(weight):
         RandomForestClassifier(growth="levels").fit([[0], [1]], [0, 1], [weight, weight])
 
 
+@pytest.mark.parametrize(("size", "weight"), [(1e-9, 1), (1e-130, 1), (1, 1e250), (1e60, 1e100), (1e-9, 1e-200)])
+def test_targets_and_weights_of_any_size_are_learnt(growth, size, weight):
+    X = numpy.random.default_rng(0).normal(size=(500, 3))
+    model = RandomForestRegressor(5, min_impurity_decrease=1e-4 * size**2, growth=growth, random_state=0)
+    model.fit(X, X[:, 0] * size, numpy.full(500, weight))
+    assert model.predict(X) / size == pytest.approx(X[:, 0], abs=0.7)
+    assert model.feature_importances_[0] > 0.99
+    root = model.estimators_[0].tree_
+    assert [root.impurity[0] / size**2, root.weighted_n_node_samples[0] / weight / 500] == pytest.approx([1, 1], 0.2)
+    assert 30 < root.n_leaves < 100
+
+
+@pytest.mark.parametrize(("size", "weight"), [(1e-170, 1), (1e130, 1e100), (1e-100, 1e-200)])
+def test_targets_whose_importances_could_not_be_numbers_are_refused(size, weight):
+    with pytest.raises(ValueError, match="squared errors would not fit floats: scale"):
+        RandomForestRegressor().fit([[0], [1]], [0, size], [weight, weight])
+
+
 def test_the_bits_of_gaps_and_zeros_change_no_model(growth):
     X, y = table(RandomForestClassifier)
     X = X.round(1).to_numpy()

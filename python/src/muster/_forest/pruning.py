@@ -16,7 +16,8 @@ def pruned(tree: Tree, binning: Binning) -> Tree:
     sums, lefts = tree.sums, tree.splits[:, LEFT_CHILD]
     weights, _, impurities = binning.describe(sums)
     shares = weights / weights[0] * impurities
-    is_split = (lefts >= 0) & (shares - shares[lefts] - shares[lefts + 1] + numpy.finfo(float).eps >= least)
+    noise = numpy.finfo(float).eps * min(1.0, impurities[0])
+    is_split = (lefts >= 0) & (shares - shares[lefts] - shares[lefts + 1] + noise >= least)
     levels = [numpy.zeros(1, int)]
     while len(parents := levels[-1][is_split[levels[-1]]]):
         levels.append((lefts[parents, None] + [0, 1]).ravel())

@@ -31,6 +31,8 @@ if TYPE_CHECKING:
 _log = logging.getLogger("muster")
 
 _OWN_PARAMETERS = ("growth", "max_bins", "run")
+#: Of all rows together, from which the importances come.
+_LARGEST_ERRORS = 1e300
 _OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
 
 
@@ -306,6 +308,12 @@ def _check_sizes(summary: Summary) -> None:
         raise ValueError(f"the sample weights add up to {summary.total_weight:g}: scale them to be nearer to 1")
     if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:
         raise ValueError(f"the target {largest:g} is too large for squared errors: the limit is {LARGEST_TARGET:g}")
+    spread, weight = summary.highest_target - summary.lowest_target, summary.total_weight
+    if spread and not (spread > 1 / LARGEST_TARGET and 1 / _LARGEST_ERRORS < spread**2 * weight < _LARGEST_ERRORS):
+        raise ValueError(
+            f"the targets span {spread:g} and the weights add up to {weight:g}, so the squared errors would not fit"
+            " floats: scale them to be nearer to 1"
+        )
 
 
 class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]

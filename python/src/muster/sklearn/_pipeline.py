@@ -15,6 +15,9 @@ from sklearn.utils import check_array
 from .._categories.ranks import Ranks
 from .._categories.texts import PADDING
 
+#: Only this type of NumPy's decodes bytes as UTF-8, and only from that release on.
+_TEXT = "T" if numpy.lib.NumpyVersion(numpy.__version__) >= "2.2.3" else "U"
+
 
 def pipeline_of(forest: Any, features: Sequence[str], categories: dict[int, Ranks]) -> Any:
     """It takes a frame of pandas or polars. A `ColumnTransformer` could only be fitted on one."""
@@ -37,4 +40,4 @@ def _for_texts(category: Ranks) -> list[Any]:
     encoder.target_mean_ = float(category.of_others)
     as_objects = FunctionTransformer(numpy.asarray, kw_args={"dtype": object})
     trimmed = FunctionTransformer(numpy.char.strip, kw_args={"chars": PADDING})
-    return [as_objects, FunctionTransformer(methodcaller("astype", str)), trimmed, encoder]
+    return [as_objects, FunctionTransformer(methodcaller("astype", _TEXT)), trimmed, as_objects, encoder]

@@ -15,7 +15,7 @@ from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
 from .._forest.binning import Binning
 from .._forest.pruning import pruned
 from .._forest.recipe import Recipe
-from .._forest.rows import THREADS, Array, Lots, Rows
+from .._forest.rows import THREADS, Array, Lots, Rows, power_of_two_above
 from .._forest.table import Tree as BinnedTree
 from .._forest.tries import further_entries, with_entries
 from .._run.threads import map_on_threads
@@ -42,12 +42,21 @@ def grow_whole(job: WholeJob, seeds: Sequence[int]) -> list[Any]:
     recipe, rows, lots, entries, tries = job
     # scikit-learn's search for missing values refuses a read-only array, which a worker's shared one is.
     features = numpy.require(rows.features, requirements="W")
-    trees = []
+    # scikit-learn takes targets that differ by under 1e-8 for equal, and squares sums of weights.
+    largest = float(abs(rows.targets).max(where=lots.copies > 0, initial=0))
+    size = 1.0 if recipe.classes else min(1.0, power_of_two_above(largest))
+    heaviest = power_of_two_above(rows.weights_or_ones().max())
+    targets = rows.targets if size == 1 else numpy.where(lots.copies, rows.targets, 0) / size
+    scaled = recipe._replace(max_features=tries, min_impurity_decrease=recipe.min_impurity_decrease / size / size)
+    trees, width = [], int(entries.max()) + 1
     for seed in seeds:
         draws = lots.draws(seed) if recipe.bootstrap else lots.copies
         weights = (draws if draws.any() else lots.copies) * lots.weight_of_a_copy(rows.weights)
-        tree = _unfitted(recipe._replace(max_features=tries), seed).fit(features, rows.targets, weights)
-        width = int(entries.max()) + 1
+        tree = _unfitted(scaled, seed).fit(features, targets, weights / heaviest)
+        tree.min_impurity_decrease = recipe.min_impurity_decrease
+        tree.tree_.value[:] *= size
+        tree.tree_.impurity[:] *= size * size
+        tree.tree_.weighted_n_node_samples[:] *= heaviest
         trees.append(tree if width == len(entries) else renumbered(tree, entries, width))
     return trees
 
