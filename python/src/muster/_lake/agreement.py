@@ -17,6 +17,7 @@ from .cells import Cells, kind_of
 from .choice import Choice, log_features
 from .errors import naming
 from .indexes import are_row_numbers, could_number_rows, may_be_index, warn_of_row_numbers
+from .kept import KeptTypes
 from .listing import REQUESTS_AT_ONCE, File, files_in
 from .opening import opened
 from .parquet_file import ParquetFile
@@ -29,6 +30,8 @@ if TYPE_CHECKING:
 PIECE_BYTES = 64 << 20
 #: If a column is empty in so many files, it counts as one of numbers.
 _MOST_LOOKS_FOR_A_KIND = 128
+#: Workers check any further files.
+_MOST_LOOKS_AT_SETTLED = 512
 #: Of one file, by which a doubtful column is judged.
 _MOST_ROW_NUMBERS = 1 << 18
 
@@ -85,10 +88,44 @@ def open_table(
     if not table.features:
         raise ValueError(f"{looks[0].file.url}: it has no features")
     log_features(table.features, table.categories)
-    can_be_cut = any(isinstance(look.contents, ParquetFile) for look in looks)
-    return table, [
-        piece for file in files for piece in (_pieces_of(file, piece_bytes) if can_be_cut else [Piece(file)])
-    ]
+    return table, _all_pieces(files, any(isinstance(look.contents, ParquetFile) for look in looks), piece_bytes)
+
+
+def open_settled(source: object, table: Table, piece_bytes: int) -> list[Piece]:
+    """For a model's own columns. It refuses what the files' footers and heads show to be wrong."""
+    files = files_in(source)
+    kept, has_rows, can_be_cut = KeptTypes(), False, False
+    order = [file for batch in _spread(files) for file in batch]
+    for first in range(0, len(order), REQUESTS_AT_ONCE):
+        if has_rows and first >= _MOST_LOOKS_AT_SETTLED:
+            break
+        with ExitStack() as stack:
+            for look in _looks_at(order[first : first + REQUESTS_AT_ONCE], table, stack):
+                file, contents = look
+                with naming(file.url):
+                    own = table.spellings_in(contents, file)
+                    if isinstance(contents, ParquetFile):
+                        _check_types(table, {name: contents.schema.field(name) for name in own})
+                        kept.add(contents.schema.field(name) for name in table.kept if name in own)
+                        can_be_cut = True
+                if not first and not isinstance(contents, ParquetFile):
+                    _first_cells(table, look, piece_bytes).numbers(table.numeric)
+                has_rows = True
+    if not has_rows:
+        raise ValueError(f"{source} has no rows")
+    return _all_pieces(files, can_be_cut, piece_bytes)
+
+
+def _check_types(table: Table, fields: dict[str, Any]) -> None:
+    """Text may hold numbers, and numbers may be a category's codes."""
+    for name in (*table.features, *(name for name in table.special if name != table.label or not table.has_classes)):
+        if name in fields and (kind := kind_of(fields[name])) not in ("number", "text", "null"):
+            wanted = "text" if name in table.categories else "numbers"
+            raise ValueError(f"column {name!r} must hold {wanted}, but holds {kind}")
+
+
+def _all_pieces(files: list[File], can_be_cut: bool, piece_bytes: int) -> list[Piece]:
+    return [piece for file in files for piece in (_pieces_of(file, piece_bytes) if can_be_cut else [Piece(file)])]
 
 
 def _pieces_of(file: File, piece_bytes: int) -> list[Piece]:

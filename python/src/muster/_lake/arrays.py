@@ -24,9 +24,13 @@ def as_texts(texts: Sequence[str]) -> Any:
     return pyarrow.LargeStringArray.from_buffers(len(texts), *map(pyarrow.py_buffer, (ends, b"".join(encoded))))
 
 
+def as_column(numbers: Array) -> Any:
+    buffer = pyarrow.py_buffer(numpy.ascontiguousarray(numbers))
+    return pyarrow.Array.from_buffers(pyarrow.from_numpy_dtype(numbers.dtype), len(numbers), [None, buffer])
+
+
 def taken(values: Any, places: Array) -> Any:
-    buffer = pyarrow.py_buffer(numpy.ascontiguousarray(places, numpy.int64))
-    return values.take(pyarrow.Array.from_buffers(pyarrow.int64(), len(places), [None, buffer]))
+    return values.take(as_column(numpy.asarray(places, numpy.int64)))
 
 
 def _values_of(chunk: Any, dtype: Any, gap: float) -> Array:

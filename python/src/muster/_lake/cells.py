@@ -53,10 +53,15 @@ class Cells(NamedTuple):
     url: str
     #: In its file.
     rows_before: int = 0
+    #: Whether a model has settled the features.
+    is_settled: bool = False
 
     @property
     def row_count(self) -> int:
         return int(self.arrow.num_rows)
+
+    def part(self, start: int, count: int) -> Cells:
+        return self._replace(arrow=self.arrow.slice(start, count), rows_before=self.rows_before + start)
 
     def numbers(self, names: Sequence[str], skipped: Collection[str] = ()) -> Array:
         """A row for each row, laid out by columns. A gap is NaN, and a skipped column has zeros."""
@@ -159,7 +164,8 @@ class Cells(NamedTuple):
         return bool(self.arrow.field(name).metadata == UNDECLARED)
 
     def _remedy(self, name: str) -> str:
-        return "" if name in (self.label, self.weight) else f": mend it, or leave it out with exclude={[name]}"
+        is_needed = self.is_settled or name in (self.label, self.weight)
+        return "" if is_needed else f": mend it, or leave it out with exclude={[name]}"
 
     def _refuse_any(self, is_bad: Array, name: str, what: str) -> None:
         if is_bad.any():

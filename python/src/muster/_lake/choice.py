@@ -21,8 +21,8 @@ class Choice(NamedTuple):
         if features is not None and exclude is not None:
             raise ValueError("give features= or exclude=, but not both")
         choice = Choice(
-            None if features is None else _names_in(features, "features"),
-            () if exclude is None else _names_in(exclude, "exclude"),
+            None if features is None else names_in(features, "features"),
+            () if exclude is None else names_in(exclude, "exclude"),
         )
         if choice.features == ():
             raise ValueError("features= must name a column")
@@ -43,7 +43,7 @@ def log_features(features: Sequence[str], categories: Sequence[str]) -> None:
     _log.info("the features are %s, of which %s are categories", list(features), list(categories) or "none")
 
 
-def _names_in(given: Any, parameter: str) -> tuple[str, ...]:
+def names_in(given: Any, parameter: str) -> tuple[str, ...]:
     names = tuple(given) if isinstance(given, Iterable) and not isinstance(given, str) else (given,)
     if not all(isinstance(name, str) for name in names):
         raise ValueError(f"{parameter}= must list the names of columns, not {given!r}")

@@ -40,6 +40,7 @@ class Piece(NamedTuple):
 
 
 class Table(NamedTuple):
+    #: Empty for a table that is only predicted.
     label: str
     weight: str | None
     has_classes: bool
@@ -48,10 +49,20 @@ class Table(NamedTuple):
     categories: tuple[str, ...] = ()
     #: The only other columns that a file may have, besides saved indexes. None allows any.
     left_out: tuple[str, ...] | None = None
+    #: Further columns, of any type, which go beside the predictions. They may be features too.
+    kept: tuple[str, ...] = ()
+    #: Whether a model has settled the features, so that none can be left out.
+    is_settled: bool = False
 
     @property
     def special(self) -> tuple[str, ...]:
+        if self.is_settled and not self.label:
+            return ()
         return (self.label,) if self.weight is None else (self.label, self.weight)
+
+    @property
+    def names(self) -> list[str]:
+        return list(dict.fromkeys((*self.special, *self.features, *self.kept)))
 
     @property
     def numeric(self) -> tuple[str, ...]:
@@ -70,22 +81,23 @@ class Table(NamedTuple):
                     return self.cells_in(contents, piece)
             finally:
                 if has_changed(file, system, path):
-                    raise ValueError("it has changed during the training")
+                    raise ValueError(f"it has changed during the {'scoring' if self.is_settled else 'training'}")
 
     def landmark_in(self, file: File) -> str | None:
         """A column by which a CSV file's header can be found."""
         folders = partitions_of(file.url)
-        return next((name for name in (*self.special, *self.features) if name not in folders), None)
+        return next((name for name in self.names if name not in folders), None)
 
     def cells_in(self, contents: ParquetFile | CsvFile, piece: Piece) -> Cells:
-        names = [*self.features, *self.special]
+        names = list(dict.fromkeys((*self.features, *self.special, *self.kept)))
         if contents.is_empty:
             nothing = pyarrow.Table.from_arrays([pyarrow.nulls(0)] * len(names), names)
             return Cells(nothing, self.label, self.weight, str(piece))
         own = self.spellings_in(contents, piece.file)
-        texts = {own[name] for name in (*self.categories, *[self.label] * self.has_classes) if name in own}
+        numeric = {*self.numeric, self.weight, None if self.has_classes else self.label}
+        texts = {spelt for name, spelt in own.items() if name not in numeric}
         first = contents.names[:1]  # Only for its length, if folders give all the columns.
-        read, rows_before = contents.read([*own.values()] or first, texts if own else first, piece[1:])
+        read, rows_before = contents.read([*dict.fromkeys(own.values())] or first, texts if own else first, piece[1:])
         folders, fields, columns = partitions_of(piece.file.url), [], []
         for name in names:
             if name in own:
@@ -93,14 +105,14 @@ class Table(NamedTuple):
                 columns.append(read[own[name]])
             else:
                 fields.append(pyarrow.field(name, pyarrow.string(), metadata=UNDECLARED))
-                columns.append(pyarrow.repeat(folders[name], read.num_rows))
+                columns.append(pyarrow.repeat(pyarrow.scalar(folders[name] or None, pyarrow.string()), read.num_rows))
         arrow = pyarrow.Table.from_arrays(columns, schema=pyarrow.schema(fields))
-        return Cells(arrow, self.label, self.weight, str(piece), rows_before)
+        return Cells(arrow, self.label, self.weight, str(piece), rows_before, self.is_settled)
 
     def spellings_in(self, contents: ParquetFile | CsvFile, file: File) -> dict[str, str]:
         """Of the agreed columns that the file holds itself. Its folders give the rest."""
         counts, folders, own = Counter(contents.names), partitions_of(file.url), {}
-        for name in (*self.special, *self.features):
+        for name in self.names:
             if counts[spelt := contents.spelling_of(name)] == 1:
                 own[name] = spelt
             elif counts[spelt] or name not in folders:
