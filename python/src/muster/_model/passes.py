@@ -1,0 +1,131 @@
+"""A pass of a forest over a table in files, on a run's workers or in this process."""
+
+from __future__ import annotations
+
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, Callable, NamedTuple, TypeVar
+
+import numpy
+
+from .._categories.texts import Texts
+from .._forest.files import _bundled, piece_bytes_for
+from .._forest.retries import despite_failures
+from .._forest.rows import Array
+from .._forest.shelf import Parcel
+from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
+from .._lake import Cells, Piece, Table, open_settled
+from .._run.run import Run
+from .forest import MOST_GROVE_BYTES, Forest, Outline
+from .groves import Grove, means_of
+
+T = TypeVar("T")
+
+#: A worker's memory over what a grove takes, and over what the rows that go through the groves together take.
+_GROVES_TO_MEMORY, _ROWS_TO_MEMORY = 16, 8
+#: However little memory a run claims.
+_FEWEST_ROWS_AT_ONCE = 1000
+#: Files' sizes tell their work only roughly, so each worker gets several tasks.
+_TASKS_OF_A_WORKER = 4
+
+
+class Terms(NamedTuple):
+    outline: Outline
+    table: Table
+    groves: Sequence[Parcel]
+    threads: int
+    #: Makes a result of some rows and their predictions.
+    finish: Callable[[Cells, Array], Any]
+
+
+class Pass:
+    """Making one lists and checks the files. No worker is called before `results`."""
+
+    def __init__(self, forest: Forest, run: Run | None, threads: int, source: object, table: Table) -> None:
+        """The table's features are filled in. A run that has ended counts as none."""
+        features = forest.outline.features
+        if features is None:
+            raise ValueError("the model was fitted on an array, so it has no names by which to find a file's columns")
+        categories = tuple(features[feature] for feature in forest.outline.batches[0].categories)
+        self._forest, self._run, self._threads = forest, None if run is None or run._is_left else run, threads
+        self._table = table._replace(features=tuple(features), categories=categories, is_settled=True)
+        self._memory = USUAL_MEMORY if self._run is None else self._run.worker_memory
+        self.pieces = open_settled(source, self._table, piece_bytes_for(self._memory))
+
+    @contextmanager
+    def staffed(self) -> Iterator[None]:
+        """No later driver carries on with the job, since only reading the files shows what they hold by then."""
+        self._staff: Staff
+        if self._run is None:
+            self._staff, self._groves = Here(1), list[Parcel](self._forest.held_groves())
+            yield
+            return
+        from .._forest.job import Job
+
+        with Job(self._run, uuid.uuid4().hex) as job:
+            self._staff, self._groves, self._threads = job, [], 1
+            for grove in self._forest.groves(min(MOST_GROVE_BYTES, self._memory // _GROVES_TO_MEMORY)):
+                job.require_room(grove.nbytes)
+                self._groves.append(job.shelf.put(grove, apart=True))
+            yield
+
+    def results(self, finish: Callable[[Cells, Array], T], numbers: Sequence[int] | None = None) -> list[list[T]]:
+        """For each piece, or each with one of those numbers: the results of its slices."""
+        pieces = self.pieces if numbers is None else [self.pieces[number] for number in numbers]
+        terms = Terms(self._forest.outline, self._table, self._groves, self._threads, finish)
+        bundles = _bundled(pieces, self._staff.size * _TASKS_OF_A_WORKER, self._memory)
+        stage = Stage(f"predict-{uuid.uuid4().hex[:12]}", _predict, terms, bundles, duplicates=True)
+        return [own for bundle in self._staff.results(stage) for own in bundle]
+
+
+def _predict(desk: Desk, terms: Terms, pieces: Sequence[Piece]) -> list[list[Any]]:
+    """A task. Small pieces go through the groves together, since those that the desk cannot hold are read each time."""
+    results: list[list[Any]] = [[] for _ in pieces]
+    row_bytes = 8 * terms.outline.feature_count + 24 * terms.outline.width + 16
+    most_rows = max(_FEWEST_ROWS_AT_ONCE, desk.memory // _ROWS_TO_MEMORY // row_bytes)
+    waiting: list[tuple[int, Cells]] = []
+    row_count = size = 0
+
+    def finish_waiting() -> None:
+        means, first = _means(desk, terms, [cells for _, cells in waiting]), 0
+        for number, cells in waiting:
+            results[number].append(terms.finish(cells, means[first : first + cells.row_count]))
+            first += cells.row_count
+
+    for number, piece in enumerate(pieces):
+        whole = despite_failures(f"reading {piece}", terms.table.read, piece)
+        for start in range(0, whole.row_count, most_rows):
+            cells = whole.part(start, most_rows)
+            if waiting and (row_count + cells.row_count > most_rows or size > desk.memory // _ROWS_TO_MEMORY):
+                finish_waiting()
+                waiting, row_count, size = [], 0, 0
+            waiting.append((number, cells))
+            row_count, size = row_count + cells.row_count, size + cells.arrow.nbytes
+    if waiting:
+        finish_waiting()
+    return results
+
+
+def _means(desk: Desk, terms: Terms, slices: Sequence[Cells]) -> Array:
+    table, batches = terms.table, terms.outline.batches
+    matrix = numpy.empty((sum(cells.row_count for cells in slices), len(table.features)), numpy.float32, order="F")
+    numpy.concatenate([cells.numbers(table.features, table.categories) for cells in slices], out=matrix)
+    texts = {
+        feature: Texts.joined([Texts.of(*cells.texts(table.features[feature])) for cells in slices])
+        for feature in batches[0].categories
+    }
+
+    def matrix_for(batch: int) -> Array:
+        for feature, ranks in batches[batch].categories.items():
+            matrix[:, feature] = ranks.of_rows(texts[feature])
+        return matrix
+
+    def grove_at(number: int) -> Grove:
+        grove: Grove | None = desk.held(number)
+        if grove is None:
+            grove = desk.shelf.get(terms.groves[number])
+            desk.hold(number, grove, grove.nbytes)
+        return grove
+
+    return means_of(map(grove_at, range(len(terms.groves))), matrix_for, terms.threads)
