@@ -201,7 +201,7 @@ def in_teams(monkeypatch):
     from muster._teams.plan import Layout
 
     def small(binning, rows, *given, of=Layout.of):
-        return of(binning, rows, *given)._replace(shares=min(3, rows), pack_rows=max(2, rows // 6))
+        return of(binning, rows, *given)._replace(shares=min(3, rows), places=1, pack_rows=max(2, rows // 6))
 
     monkeypatch.setattr("muster.sklearn._training.has_room", lambda *_: False)
     monkeypatch.setattr(Layout, "of", small)

@@ -53,7 +53,7 @@ class Binning:
         self, recipe: Recipe, summary: Summary, edges: Edges, has_weights: bool, further: dict[int, int] | None = None
     ) -> None:
         """`further` has the further entries of categories."""
-        self.recipe = recipe
+        self.recipe, self.has_weights = recipe, has_weights
         columns = [edges.wide.get(feature, own) for feature, own in enumerate(edges.usual)]
         finer = Counter({feature: math.ceil(count / (MOST_BINS - 1)) for feature, count in edges.finer.items()})
         #: The columns that nodes choose from, and how many of these entries each tries.

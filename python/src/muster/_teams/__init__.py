@@ -1,1 +1,1 @@
-"""Forests on tables that no worker can hold. Teams grow the trees' tops, and single workers the subtrees below."""
+"""Forests on tables that no worker holds. Workers hold shares of the table, and take chores from queues."""

@@ -1,51 +1,47 @@
-"""A team of one, for a process that has no run."""
+"""A process that has no run is its own captain, and does all the chores."""
 
 from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
-from functools import cache, partial
-from typing import Callable, TypeVar
+from functools import partial
+from typing import Callable
 
-from .._forest.binning import Binned
 from .._forest.loops.layout import Array
-from .._forest.shelf import Parcel
+from .._forest.shelf import Parcel, SharedShelf
 from .._forest.staff import Desk
-from .plan import SHARES_HELD, Plan
-from .program import go_through
-
-T = TypeVar("T")
+from . import subtrees
+from .plan import Plan
+from .program import grow_batch
+from .shares import Shares
+from .subtrees import Moved, Pack
+from .tops import Outline, Pass
 
 
 def grow_alone(desk: Desk, plan: Plan) -> Iterator[Parcel]:
-    alone = _Alone(desk, plan)
-    for _ in go_through(alone, desk, plan, 0):
-        yield from map(alone.trees.pop, sorted(alone.trees))
+    assert isinstance(desk.shelf, SharedShelf)
+    desk.clear()
+    alone = _Alone(desk, desk.shelf, plan)
+    return (tree for batch in plan.batches for _, tree in grow_batch(alone, desk.shelf, plan, batch))
 
 
 class _Alone:
-    def __init__(self, desk: Desk, plan: Plan) -> None:
-        self._desk, self._plan, self._shares = desk, plan, range(plan.layout.shares)
-        self.trees: dict[int, Parcel] = {}
+    def __init__(self, desk: Desk, shelf: SharedShelf, plan: Plan) -> None:
+        self._desk, self._shelf, self._binning = desk, shelf, plan.binning
+        self._shares, self._numbers = Shares(partial(plan.load, shelf)), range(plan.layout.shares)
 
-    def batches(self, count: int) -> Iterator[int]:
-        return iter(range(count))
-
-    def decide(
-        self, windows: Sequence[slice], count: Callable[[Binned], Array], decide: Callable[[Array], Array]
-    ) -> Array:
-        totals = count(self._load(0))
-        for share in self._shares[1:]:
-            totals += count(self._load(share))
+    def decide(self, step: int, own: Pass, decide: Callable[[Array], Array]) -> Array:
+        count = partial(own.census.sums_in, self._binning)
+        totals = self._shares.use(0, count)
+        for share in self._numbers[1:]:
+            totals += self._shares.use(share, count)
         return decide(totals)
 
-    def each(self, body: Callable[[int, Callable[[], Binned]], T]) -> Callable[[], list[T]]:
-        return [body(share, cache(partial(self._load, share))) for share in self._shares].copy
+    def move(self, step: int, outlines: Sequence[Outline]) -> list[list[Moved]]:
+        move = partial(subtrees.move_all, self._shelf, self._binning, outlines)
+        return [self._shares.use(share, move) for share in self._numbers]
 
-    def report(self, body: Callable[[int], dict[int, Parcel]]) -> None:
-        for share in self._shares:
-            self.trees.update(body(share))
+    def grow(self, step: int, packs: Sequence[Pack]) -> list[Parcel]:
+        return [subtrees.grow(self._desk, self._binning, pack) for pack in packs]
 
-    def _load(self, number: int) -> Binned:
-        share: Binned = self._desk.held(number) or self._plan.load(self._desk.shelf, number)
-        self._desk.hold(number, share, self._desk.memory // (2 * SHARES_HELD))
-        return share
+    def is_reported(self, tree: int) -> bool:
+        return False

@@ -1,33 +1,29 @@
-"""A worker as a member of one team after another. The members meet only in the store."""
+"""A worker's part. It holds a share, and has a thread for each kind of work, so it computes while rows travel."""
 
 from __future__ import annotations
 
-import pickle
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
-from functools import cache, partial
-from typing import Any, Callable, TypeVar
+import math
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
+from functools import partial
+from typing import Any, Callable
 
-import numpy
-
+from .. import worker
 from .._errors import MusterError
-from .._forest.binning import Binned
-from .._forest.loops.layout import Array
-from .._forest.shelf import LostError, Parcel
 from .._forest.shifts import Order, Shift
+from .._handle import Blocking
+from .._leased import Delivery
+from .._objects import Leaser, Queue
 from .._run.board import patiently
-from .._tasks import Task
-from .names import RESUME, Names
-from .plan import SHARES_HELD, Plan
-from .program import go_through
+from .._run.serving import MARGIN
+from .board import COUNT, MOVE, PACK, PERMITS, Board
+from .captains import lead
+from .chores import Chores
+from .plan import Plan
 
-T = TypeVar("T")
-
-#: Longer decisions wait on the shelf, since they are kept to the end.
-_MOST_DECIDED_BYTES = 4 << 10
-#: The key in a team's map of how many rounds it had done when it last reported trees.
-_REPORTED = "reported"
-_ENTRIES_AT_ONCE = 256
+_LOOK_EVERY_SECONDS, _LONGEST_WAIT_SECONDS = 2.0, 10.0
 
 
 class _Left(Exception):
@@ -35,151 +31,132 @@ class _Left(Exception):
 
 
 def take_part(shift: Shift, order: Order) -> bool:
-    """It joins the first team that lacks a member, so a throttled fleet fills a few teams. Says whether to stay."""
+    """It takes the first free seat, so a throttled fleet gives each place one worker first. Says whether to stay."""
     plan: Plan = shift.terms_of(order)
-    names = Names(shift.summons.place, order.name)
-    own_seat = f"{order.name}/seat/{shift.summons.occasion}/{shift.seat}"
-
-    def places(team: int) -> Any:
-        return shift.client.semaphore(f"{names.team(team)}/places/{shift.summons.occasion}")
-
-    def give_back(team: int, lease: int) -> None:
-        with suppress(MusterError):  # It has lapsed, or will.
-            places(team).release(lease)
-
-    def join() -> tuple[int, int] | None:
-        for team in sorted(set(range(plan.layout.teams)) - names.finished(shift.map, plan.layout.teams)):
-            patiently(places(team).init, plan.layout.shares)
-            if (lease := patiently(places(team).try_acquire)) is not None:
-                return team, lease
-        return None
-
+    board = Board(shift.client, shift.summons.place, order)
+    if patiently(partial(board.finished.wait, limit=0)):
+        return True
     shift.desk.clear()
-    if dead := patiently(shift.map.get, own_seat):  # This call's last worker.
-        give_back(*dead)
-    while joined := join():
+    member, seat = _Member(shift, board, plan), patiently(partial(board.seats.receive, limit=0))
+    place = (shift.seat if seat.value is None else seat.value) % plan.layout.places
+    try:
+        with _given_back(board.seats, seat.lease), member.holding(place):
+            return member.serve(place)
+    finally:
+        member.clear_if_ended()
+
+
+@contextmanager
+def _given_back(leaser: Leaser[Blocking], lease: int | None) -> Iterator[None]:
+    try:
+        yield
+    finally:
+        if lease is not None:
+            with suppress(MusterError):  # It has lapsed, or will.
+                leaser.release(lease)
+
+
+class _Member:
+    def __init__(self, shift: Shift, board: Board, plan: Plan) -> None:
+        self._shift, self._board, self._plan = shift, board, plan
+        self._chores = Chores(board, shift.desk, plan)
+        #: The last that it has led.
+        self._line: int | None = None
+        self._errors: list[BaseException] = []
+        self._ends_at = time.monotonic() + worker.seconds_left()
+        #: From when on it begins nothing.
+        self._leaves_at = math.inf
+        self._is_stopped = False
+
+    def clear_if_ended(self) -> None:
+        if self._line is not None or self._chores.was_late:
+            batches = () if self._line is None else self._plan.batches[self._line :: self._plan.layout.lines]
+            self._shift.clear_if_ended(*(self._board.notes(batch).name for batch in batches))
+
+    def holding(self, place: int) -> AbstractContextManager[None]:
+        holders = self._board.holders(place)
+        return _given_back(holders, patiently(holders.try_acquire))
+
+    def serve(self, place: int) -> bool:
+        board, shift = self._board, self._shift
+        self._chores.shares.use(place, bool)  # Or its first chore would wait for that.
+        if (limit := shift.clock.limit()) is not None:
+            self._leaves_at = time.monotonic() + limit
+        lanes = [
+            self._start(COUNT, board.chores(COUNT, place), self._do),
+            self._start(MOVE, board.chores(MOVE, place), self._do),
+            self._start(PACK, board.packs, self._do),
+            self._start("captain", board.lines, self._lead),
+            self._start("visit", board.visits, self._visit),
+        ]
+        is_finished = False
         try:
-            patiently(shift.map.set, own_seat, list(joined))
-            for _ in go_through(_InStore(shift, order, plan, names.team(joined[0])), shift.desk, plan, joined[0]):
-                pass
-            patiently(shift.map.set, names.ending_of(joined[0]), True)
-        except _Left:
-            return False
+            while not is_finished and self._seconds_left() and shift.is_wanted():
+                limit = min(_LOOK_EVERY_SECONDS, self._seconds_left())
+                is_finished = patiently(partial(board.finished.wait, limit=limit))
         finally:
-            give_back(*joined)
-            shift.clear_if_ended(names.team(joined[0]))
-    return len(names.finished(shift.map, plan.layout.teams)) == plan.layout.teams
+            self._is_stopped = True
+        for busy in lanes:  # An idle one ends with its wait.
+            with busy:
+                pass
+        if self._errors:
+            raise self._errors[0]
+        return is_finished
 
+    def _start(self, name: str, queue: Queue[Blocking], body: Callable[[Any], None]) -> threading.Lock:
+        """The lock is held while the lane has an item."""
 
-class _InStore:
-    """A team's map has the totals of the round under way, the decisions of past ones, and the tasks' results."""
-
-    def __init__(self, shift: Shift, order: Order, plan: Plan, name: str) -> None:
-        self._shift, self._order, self._plan, self._clock = shift, order, plan, shift.clock
-        self._team = shift.client.team(name, plan.layout.shares, room=SHARES_HELD)
-        self._map = shift.client.map(name)
-        self._round = 0
-        #: What was done before it came, which it passes without a call: how many rounds, and their decisions by key.
-        self._past_rounds = 0
-        self._past: dict[str, Parcel] = {}
-        #: Whether it did the first share's task in the last round, and so writes down what all have decided.
-        self._is_scribe = False
-        self._has_done_task = False
-
-    def batches(self, count: int) -> Iterator[int]:
-        first, self._round = patiently(self._map.get, RESUME) or (0, 0)
-        self._past = dict(self._entries("decided/", f"{self._round:09}"))
-        rounds = (int(key.partition("/")[2]) for key in self._past)
-        self._past_rounds = max([patiently(self._map.get, _REPORTED) or 0, *rounds])
-        for batch in range(first, count):
-            if self._is_scribe:
-                patiently(self._map.set, RESUME, [batch, self._round])
-            yield batch
-
-    def decide(
-        self, windows: Sequence[slice], count: Callable[[Binned], Array], decide: Callable[[Array], Array]
-    ) -> Array:
-        def add(key: str, window: slice, task: Task) -> None:
-            task.map(self._map.name).merge(key, count(self._share_of(task))[window])
-
-        keys = [f"totals/{self._round + number}" for number in range(len(windows))]
-        shelf, decided = self._shift.desk.shelf, f"decided/{self._round + len(windows):09}"
-        if decided in self._past:
-            self._round += len(windows)
-            totals: list[Any] = [None]
-        else:
-            totals = [self._run(partial(add, key, window), key) for key, window in zip(keys, windows)]
-        if any(own is None for own in totals):
-            if (parcel := self._past.get(decided) or patiently(self._map.get, decided)) is None:
-                raise LostError("the forest's decisions are gone from the cluster")
-            decisions: Array = shelf.get(parcel)
-            return decisions
-        decisions = decide(numpy.concatenate(totals))
-        if self._is_scribe or not self._has_done_task:  # A newcomer makes up for a scribe that has left.
-            patiently(self._map.set, decided, shelf.put(decisions, apart=decisions.nbytes > _MOST_DECIDED_BYTES))
-            for key in keys:
-                patiently(self._map.remove, key)
-        return decisions
-
-    def each(self, body: Callable[[int, Callable[[], Binned]], T]) -> Callable[[], list[T]]:
-        prefix = f"results/{self._round}/"
-
-        def do(task: Task) -> None:
-            result = body(task.index, partial(self._share_of, task))
-            task.map(self._map.name).set(f"{prefix}{task.index:04}", pickle.dumps(result))
-
-        @cache
-        def results() -> list[T]:
-            found = [pickle.loads(value) for _, value in self._entries(prefix)]
-            if len(found) < self._plan.layout.shares:
-                raise LostError("the forest's results are gone from the cluster")
-            return found
-
-        self._run(do)
-        return results
-
-    def report(self, body: Callable[[int], dict[int, Parcel]]) -> None:
-        def do(task: Task) -> None:
-            for number, tree in body(task.index).items():
-                task.map(self._shift.map.name).set(self._order.key_of(number), tree)
-
-        self._run(do)
-        if self._is_scribe:
-            patiently(self._map.set, _REPORTED, self._round)
-
-    def _entries(self, prefix: str, after: str = "") -> Iterator[tuple[str, Any]]:
-        following: str | None = prefix + after
-        while following is not None and following.startswith(prefix):
-            # A page of values could reach into the totals, which are large.
-            keys = patiently(self._map.keys, following, _ENTRIES_AT_ONCE)
-            count = sum(key.startswith(prefix) for key in keys)
-            page = patiently(self._map.page, following, count).entries if count else {}
-            yield from ((key, value) for key, value in page.items() if key.startswith(prefix))
-            following = max(page) if page and (len(page) < count or count == _ENTRIES_AT_ONCE) else None
-
-    def _share_of(self, task: Task) -> Binned:
-        return self._team.part(task, partial(self._plan.load, self._shift.desk.shelf))
-
-    def _run(self, body: Callable[[Task], None], key: str | None = None) -> Any:
-        """The next round. It gives the key's value, unless that has been removed."""
-
-        def do(task: Task) -> None:
-            self._is_scribe, self._has_done_task = self._is_scribe or task.index == 0, True
+        def run() -> None:
             try:
-                body(task)
-            except LostError:
-                if not patiently(partial(self._team.level(number).wait, limit=0)):
-                    raise  # Otherwise it is so late that the others have freed its rows, and it cannot count.
+                while self._seconds_left():
+                    delivery = self._next(queue, _LONGEST_WAIT_SECONDS)
+                    with busy:
+                        self._handle(delivery, body)
+            except _Left:
+                pass
+            except BaseException as error:
+                self._errors.append(error)
+                self._is_stopped = True
 
-        def run() -> Any:
-            level = self._team.level(number, limit=self._clock.limit() if self._shift.is_wanted() else 0)
-            timed = self._clock.timed(do)
-            return level.run(timed) if key is None else level.run(timed, then_get=(self._map.name, key))
+        busy = threading.Lock()
+        threading.Thread(target=run, name=f"muster-forest-{name}", daemon=True).start()
+        return busy
 
-        number, self._round, self._is_scribe = self._round, self._round + 1, False
-        if number < self._past_rounds and key is None:
-            return None
-        value = patiently(run)
-        if self._team.has_left or self._clock.is_up:
+    def _next(self, queue: Queue[Blocking], limit: float) -> Delivery:
+        return patiently(lambda: queue.receive(limit=min(limit, self._seconds_left())))
+
+    def _handle(self, delivery: Delivery, body: Callable[[Any], None]) -> None:
+        """An item that is not confirmed returns to its queue, and doing it again does no harm."""
+        is_done = False
+        try:
+            with delivery as item:
+                if item is not None:
+                    self._check()
+                    body(item)
+                is_done = True
+        except MusterError:
+            if not is_done:
+                raise
+
+    def _do(self, item: list[Any]) -> None:
+        start = time.monotonic()
+        self._chores.do(item)
+        self._leaves_at = min(self._leaves_at, self._ends_at - (time.monotonic() - start) * MARGIN)
+
+    def _lead(self, line: int) -> None:
+        self._line = line
+        lead(self._board, self._plan, line, self._check)
+
+    def _visit(self, place: int) -> None:
+        if patiently(self._board.holders(place).available) == PERMITS:
+            with self.holding(place):
+                for kind in COUNT, MOVE:
+                    while (delivery := self._next(self._board.chores(kind, place), 0)).lease is not None:
+                        self._handle(delivery, self._do)
+
+    def _seconds_left(self) -> float:
+        return 0 if self._is_stopped else max(0, self._leaves_at - time.monotonic())
+
+    def _check(self) -> None:
+        if not self._seconds_left():
             raise _Left
-        return value

@@ -1,4 +1,4 @@
-"""How a table and a forest are dealt among teams. None of it changes the model."""
+"""How a table and a forest are cut up for the workers. None of it changes the model."""
 
 from __future__ import annotations
 
@@ -11,26 +11,34 @@ import numpy
 from .._forest.binning import Binned, Binning
 from .._forest.front import Part, rows_between
 from .._forest.shelf import Shelf
-from .._tasks.teams import MAX_PARTS
 
 #: How many shares a worker holds at most, and its memory over one share.
 SHARES_HELD, _SHARES_TO_MEMORY = 3, 8
-#: Of a worker's memory, for the subtrees that it grows and those that it fetches meanwhile.
-_PACKS_SHARE = 0.4
+#: Of a worker's memory, for the subtrees that it grows.
+_PACKS_SHARE = 0.35
 #: Beside its record: a row's lot in a share, and its room in a growing subtree.
 _BYTES_OF_A_LOT, _GROWING_BYTES_OF_A_ROW = 20, 160
 #: Only memory makes a share smaller, since each sends whole histograms.
 _FEWEST_SHARE_ROWS = 50_000
-_TREES_IN_A_BATCH = 32
-#: So that members finish together, each gets about so many packs of subtrees in a round.
-_PACKS_OF_A_MEMBER = 3
+#: With fewer each, the first loads and the last packs would take much of a fit's time.
+_MOVES_OF_A_WORKER = 12
+#: For that sake alone, since each pack reads from every share.
+_MOST_SHARES = 128
+#: A chore takes several trees if it would otherwise have fewer rows, or if it has to load its share.
+_ROWS_OF_A_CHORE, _MOST_TREES_OF_A_CHORE = 1_000_000, 32
+#: A worker counts, moves and grows at once, and each of a tree's steps lasts about two chores' time.
+_LINES_OF_A_HOLDER = 6
 
 
 class Layout(NamedTuple):
-    teams: int
-    #: Of the table. A full team has a member for each.
     shares: int
-    #: How many trees' tops a team grows together, and how many trees' rows it moves together.
+    #: Share S belongs to place S modulo their number. A place has several only if the workers are too few.
+    places: int
+    #: How many workers each place should have.
+    holders: int
+    #: How many batches are under way at once. Batch B belongs to line B modulo their number.
+    lines: int
+    #: How many trees' tops grow together, and how many trees' rows move together.
     batch: int
     group: int
     #: The most rows that a worker fetches and grows at once.
@@ -39,17 +47,24 @@ class Layout(NamedTuple):
     @staticmethod
     def of(binning: Binning, row_count: int, workers: int, memory: int) -> Layout:
         trees, record = len(binning.recipe.seeds), record_of(binning).itemsize
-        most_rows = max(1, memory // _SHARES_TO_MEMORY // (record + _BYTES_OF_A_LOT))
-        fewest = math.ceil(row_count / most_rows)
-        teams = max(1, min(trees, workers // fewest))
-        shares = workers // teams if workers >= fewest else math.ceil(fewest / workers) * workers
-        shares = min(shares, max(fewest, row_count // _FEWEST_SHARE_ROWS), row_count, MAX_PARTS)
-        batch = min(_TREES_IN_A_BATCH, math.ceil(trees / teams))
-        drawn = row_count / shares * binning.recipe.drawn_share
-        group = max(1, min(batch, int(1.5 * most_rows / drawn)))
-        most_packed = int(memory * _PACKS_SHARE) // (4 * record + _GROWING_BYTES_OF_A_ROW)
-        pack_rows = min(most_packed, max(most_packed // 8, int(group * drawn / _PACKS_OF_A_MEMBER)))
-        return Layout(teams, shares, batch, group, max(2, pack_rows))
+        fewest = math.ceil(row_count / max(1, memory // _SHARES_TO_MEMORY // (record + _BYTES_OF_A_LOT)))
+        wanted = max(fewest, min(_MOVES_OF_A_WORKER * workers // trees, _MOST_SHARES))
+        shares = workers // max(1, min(trees, workers // wanted))
+        shares = min(shares * math.ceil(fewest / shares), max(fewest, row_count // _FEWEST_SHARE_ROWS))
+        places = min(shares, workers)
+        holders = min(trees, workers // places)
+        if shares > places * SHARES_HELD:
+            lines, group = min(2, workers), 2
+            batch = min(_MOST_TREES_OF_A_CHORE, math.ceil(trees / lines))
+        else:
+            lines = min(_LINES_OF_A_HOLDER, places) * holders
+            batch = group = max(1, min(_ROWS_OF_A_CHORE * shares // row_count, _MOST_TREES_OF_A_CHORE, trees // lines))
+        batches = math.ceil(trees / batch)
+        lines = min(math.ceil(batches / max(1, round(batches / lines))), places * holders)  # They end together.
+        most_packed = int(memory * _PACKS_SHARE) // (3 * record + _GROWING_BYTES_OF_A_ROW)
+        drawn = int(row_count / shares * binning.recipe.drawn_share)
+        pack_rows = min(most_packed, max(most_packed // 2, drawn))
+        return Layout(shares, places, holders, lines, batch, group, max(2, pack_rows))
 
 
 class Plan(NamedTuple):
@@ -61,10 +76,12 @@ class Plan(NamedTuple):
     def row_count(self) -> int:
         return self.parts[-1].first_row + self.parts[-1].row_count
 
-    def batches_of(self, team: int) -> list[range]:
-        """The numbers of its trees."""
-        trees = range(team, len(self.binning.recipe.seeds), self.layout.teams)
-        return [trees[first:][: self.layout.batch] for first in range(0, len(trees), self.layout.batch)]
+    @property
+    def batches(self) -> range:
+        return range(math.ceil(len(self.binning.recipe.seeds) / self.layout.batch))
+
+    def trees_of(self, batch: int) -> range:
+        return range(len(self.binning.recipe.seeds))[batch * self.layout.batch :][: self.layout.batch]
 
     def load(self, shelf: Shelf, share: int) -> Binned:
         first, end = (self.row_count * each // self.layout.shares for each in (share, share + 1))

@@ -1,74 +1,63 @@
-"""The rounds of a team, which each of its members goes through. A round has one task for each share."""
+"""The steps that grow a batch of trees. A captain goes through them, and others do their chores."""
 
 from __future__ import annotations
 
+import itertools
 from collections.abc import Iterator, Sequence
 from functools import partial
-from typing import Callable, Protocol, TypeVar
+from typing import Callable, Protocol
 
-from .._forest.binning import Binned
 from .._forest.loops.layout import Array
 from .._forest.shelf import Parcel, SharedShelf
-from .._forest.staff import Desk
+from .._run.threads import map_on_threads
 from . import subtrees
 from .plan import Plan
-from .tops import Top, Tops
+from .subtrees import Moved, Pack
+from .tops import Outline, Pass, Top, Tops
 
-T = TypeVar("T")
-
-
-class Meeting(Protocol):
-    """Where the members meet. Each method returns once all its rounds' tasks are done, by whichever members."""
-
-    def batches(self, count: int) -> Iterator[int]:
-        """From the one that is under way."""
-
-    def decide(
-        self, windows: Sequence[slice], count: Callable[[Binned], Array], decide: Callable[[Array], Array]
-    ) -> Array:
-        """Adds up the shares' vectors, in a round for each window."""
-
-    def each(self, body: Callable[[int, Callable[[], Binned]], T]) -> Callable[[], list[T]]:
-        """The body gets a share's number, and what loads it. The result fetches all the bodies' results."""
-
-    def report(self, body: Callable[[int], dict[int, Parcel]]) -> None:
-        """The body gives finished trees, by their numbers."""
+_REQUESTS_AT_ONCE = 16
 
 
-def go_through(meeting: Meeting, desk: Desk, plan: Plan, team: int) -> Iterator[None]:
-    """It pauses whenever trees have been reported."""
-    batches, seeds, group = plan.batches_of(team), plan.binning.recipe.seeds, plan.layout.group
-    for batch in meeting.batches(len(batches)):
-        tops = Tops(plan, [seeds[tree] for tree in batches[batch]], desk.memory)
-        while own := tops.next_pass():
-            tops.apply(own, meeting.decide(own.windows, partial(tops.count, own), partial(tops.decide, own)))
-        for first in range(0, len(tops.tops), group):
-            _finish(meeting, desk, plan, batches[batch][first:][:group], tops.tops[first:][:group])
-            yield
+class Hands(Protocol):
+    """Who does the chores. A step's number tells it from its batch's other steps of that kind."""
+
+    def decide(self, step: int, own: Pass, decide: Callable[[Array], Array]) -> Array:
+        """From the totals of the shares' histograms."""
+
+    def move(self, step: int, outlines: Sequence[Outline]) -> list[list[Moved]]:
+        """By share, and then by outline."""
+
+    def grow(self, step: int, packs: Sequence[Pack]) -> list[Parcel]: ...
+
+    def is_reported(self, tree: int) -> bool: ...
 
 
-def _finish(meeting: Meeting, desk: Desk, plan: Plan, numbers: Sequence[int], tops: Sequence[Top]) -> None:
-    shelf, binning, has_subtrees = desk.shelf, plan.binning, any(top.subtrees for top in tops)
-    assert isinstance(shelf, SharedShelf)
+def grow_batch(hands: Hands, shelf: SharedShelf, plan: Plan, batch: int) -> Iterator[tuple[int, Parcel]]:
+    """The trees with their numbers, in order. Report each before asking for the next, which frees its moved rows."""
+    numbers, group = plan.trees_of(batch), plan.layout.group
+    tops = Tops(plan, [plan.binning.recipe.seeds[tree] for tree in numbers])
+    for step, own in enumerate(iter(tops.next_pass, None)):
+        tops.apply(own, hands.decide(step, own, partial(tops.decide, own)))
+    for first in range(0, len(numbers), group):
+        if not hands.is_reported(numbers[first:][:group][-1]):
+            yield from _finish(hands, shelf, plan, dict(zip(numbers[first:][:group], tops.tops[first:])))
 
-    def move(_share: int, load: Callable[[], Binned]) -> list[subtrees.Moved]:
-        return [subtrees.move(shelf, binning, top, load()) for top in tops]
 
-    def grow(member: int, _load: object) -> list[tuple[int, Parcel]]:
-        return list(subtrees.grow(desk, binning, tops, moved(), subtrees.packs_of(plan, moved(), member)))
-
-    def graft(member: int) -> dict[int, Parcel]:
-        for own in moved()[member] if has_subtrees else ():
-            if own.name:
-                shelf.delete(own.name)
-        trees = {}
-        for tree in range(member, len(tops), plan.layout.shares):
-            parcels = [parcel for own in grown() for its, parcel in own if its == tree] if has_subtrees else []
-            below = {number: subtree for pack in shelf.get_all(parcels) for number, subtree in pack.items()}
-            trees[numbers[tree]] = shelf.put(subtrees.grafted(tops[tree], below, binning.rule.channels))
-        return trees
-
-    if has_subtrees:
-        moved = meeting.each(move)
-        grown = meeting.each(grow)
-    meeting.report(graft)
+def _finish(hands: Hands, shelf: SharedShelf, plan: Plan, tops: dict[int, Top]) -> Iterator[tuple[int, Parcel]]:
+    step, moving = min(tops), {number: top for number, top in tops.items() if top.subtrees}
+    outlines = [top.outline({root.node: k for k, root in enumerate(top.subtrees)}) for top in moving.values()]
+    moved = hands.move(step, outlines) if moving else []
+    packs = [
+        pack
+        for (number, top), by_share in zip(moving.items(), zip(*moved))
+        for pack in subtrees.packs_of(number, top, by_share, plan.layout.pack_rows)
+    ]
+    packs.sort(key=lambda pack: -pack.rows)
+    grown = hands.grow(step, packs) if packs else []
+    for number, top in tops.items():
+        parcels = [parcel for pack, parcel in zip(packs, grown) if pack.tree == number]
+        fetched = map_on_threads("muster-forest", _REQUESTS_AT_ONCE, shelf.get, parcels)
+        below = {node: subtree for own in fetched for node, subtree in own.items()}
+        yield number, shelf.put(subtrees.grafted(top, below, plan.binning.rule.channels))
+    names = [own.name for own in itertools.chain(*moved) if own.name]
+    map_on_threads("muster-forest", _REQUESTS_AT_ONCE, shelf.delete, names + grown)

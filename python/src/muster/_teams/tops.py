@@ -1,8 +1,7 @@
-"""The tops of a batch of trees. Each member keeps a copy, and applies the same decisions to it."""
+"""The tops of a batch of trees. Their captain keeps them, and the shares' holders get outlines to count by."""
 
 from __future__ import annotations
 
-import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -20,8 +19,6 @@ from .plan import Plan, record_of
 SUMS_OF_A_ROUND = 1 << 20
 #: Their cache lines are still there when they are counted.
 _ROWS_AT_ONCE = 4096
-#: A worker's memory over all its trails.
-_TRAILS_TO_MEMORY = 8
 
 
 class Root(NamedTuple):
@@ -32,51 +29,38 @@ class Root(NamedTuple):
     key: int
 
 
-class _Trail(NamedTuple):
-    """How far a share's rows have come down a top. It only saves time, so any member may count any share."""
+class Outline(NamedTuple):
+    """What a share's holder needs of a top, to find the rows of some of its nodes."""
 
-    bins: weakref.ref[Array]
-    draws: Array
-    #: One more than each row's node, or 0 if it is not drawn.
+    seed: int
+    splits: Array
+    #: By node: its place among those that are wanted, or else -1.
     places: Array
+
+    def draws_in(self, binning: Binning, share: Binned) -> Array:
+        return share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
+
+    def descend(self, binning: Binning, share: Binned, draws: Array) -> Iterator[tuple[Array, Array]]:
+        """For some drawn rows at a time: their numbers, and the nodes that they reach."""
+        for start in range(0, len(draws), _ROWS_AT_ONCE):
+            rows = numpy.flatnonzero(draws[start : start + _ROWS_AT_ONCE] > 0) + start
+            find_leaves(share.bins, rows, binning.columns, self.splits, nodes := numpy.zeros_like(rows))
+            yield rows, nodes
 
 
 class Top:
-    def __init__(self, seed: int, trail_bytes: int) -> None:
+    def __init__(self, seed: int) -> None:
         self.seed = seed
-        #: Of the last share, if it takes no more than those bytes.
-        self._trail: _Trail | None = None
-        self._trail_bytes = trail_bytes
         #: By node, in the order of their birth.
         self.splits = [[-1] * 4]
         #: Each leaf's sums.
         self.leaves: dict[int, Array] = {}
         self.subtrees: list[Root] = []
 
-    def descend(self, binning: Binning, share: Binned, goals: Sequence[int]) -> Iterator[tuple[Array, Array, Array]]:
-        """For some drawn rows at a time: their numbers, the nodes that they reach, and all the share's draws.
-
-        It may leave out those that reach none of the goals.
-        """
-        splits, trail = numpy.array(self.splits, numpy.int32), self._trail_in(binning, share)
-        may_lead_there = numpy.append(False, splits[:, LEFT_CHILD] >= 0)
-        may_lead_there[numpy.add(goals, 1)] = True
-        for start in range(0, len(trail.draws), _ROWS_AT_ONCE):
-            places = trail.places[start : start + _ROWS_AT_ONCE]
-            if len(own := numpy.flatnonzero(may_lead_there.take(places))):
-                rows, nodes = own + start, places.take(own).astype(numpy.int64) - 1
-                find_leaves(share.bins, rows, binning.columns, splits, nodes)
-                places[own] = nodes + 1
-                yield rows, nodes, trail.draws
-
-    def _trail_in(self, binning: Binning, share: Binned) -> _Trail:
-        trail, kind = self._trail, numpy.min_scalar_type(len(self.splits))
-        if trail is None or trail.bins() is not share.bins:
-            draws = share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
-            trail = _Trail(weakref.ref(share.bins), draws, draws > 0)
-        trail = trail._replace(places=trail.places.astype(kind, copy=False))
-        self._trail = trail if trail.draws.nbytes + trail.places.nbytes <= self._trail_bytes else None
-        return trail
+    def outline(self, places: dict[int, int]) -> Outline:
+        by_node = numpy.full(len(self.splits), -1)
+        by_node[list(places)] = list(places.values())
+        return Outline(self.seed, numpy.array(self.splits, numpy.int32), by_node)
 
 
 class _Open:
@@ -105,10 +89,35 @@ class Pass(NamedTuple):
         """One for each round. There are several only if a single block is too large for one."""
         return [slice(first, first + SUMS_OF_A_ROUND) for first in range(0, self.size, SUMS_OF_A_ROUND)]
 
+    @property
+    def census(self) -> Census:
+        places: dict[Top, dict[int, int]] = {}
+        for place, node in enumerate(self.nodes):
+            places.setdefault(node.top, {})[node.root.node] = place
+        return Census([top.outline(own) for top, own in places.items()], self.firsts, self.blocks, self.size)
+
+
+class Census(NamedTuple):
+    """A pass, as the shares' holders get it."""
+
+    outlines: list[Outline]
+    firsts: Array
+    blocks: Array
+    size: int
+
+    def sums_in(self, binning: Binning, share: Binned) -> Array:
+        sums = numpy.zeros(self.size, numpy.int64)
+        cells, layout = (share.bins, share.classes, share.amounts), (self.firsts, self.blocks)
+        for outline in self.outlines:
+            draws = outline.draws_in(binning, share)
+            for rows, nodes in outline.descend(binning, share, draws):
+                histograms.add_rows(cells, (rows, nodes, draws), outline.places, layout, binning.rule, sums)
+        return sums
+
 
 class Tops:
-    def __init__(self, plan: Plan, seeds: Sequence[int], memory: int) -> None:
-        self.tops = [Top(seed, memory // _TRAILS_TO_MEMORY // len(seeds)) for seed in seeds]
+    def __init__(self, plan: Plan, seeds: Sequence[int]) -> None:
+        self.tops = list(map(Top, seeds))
         self._layout, self._binning = plan.layout, plan.binning
         self._order = numpy.arange(len(plan.binning.entries))
         self._line: deque[_Open] = deque()
@@ -133,18 +142,6 @@ class Tops:
             if taken < len(node.columns):
                 break
         return Pass(nodes, numpy.array(firsts), numpy.array(blocks), size + len(nodes)) if nodes else None
-
-    def count(self, own: Pass, share: Binned) -> Array:
-        sums, places = numpy.zeros(own.size, numpy.int64), {}
-        for place, node in enumerate(own.nodes):
-            if node.top not in places:
-                places[node.top] = numpy.full(len(node.top.splits), -1)
-            places[node.top][node.root.node] = place
-        cells, layout = (share.bins, share.classes, share.amounts), (own.firsts, own.blocks)
-        for top, by_node in places.items():
-            for drawn in top.descend(self._binning, share, numpy.flatnonzero(by_node >= 0).tolist()):
-                histograms.add_rows(cells, drawn, by_node, layout, self._binning.rule, sums)
-        return sums
 
     def decide(self, own: Pass, totals: Array) -> Array:
         """For each node: its best split, its number of rows, the merit's bits, its left sums, and its own."""
@@ -181,7 +178,7 @@ class Tops:
                 top.splits.append([-1] * 4)
                 if not histograms.is_open(sums, child.depth, rule):
                     top.leaves[child.node] = sums
-                elif self._leaves_rounds(int(best[ROWS]), self._weight(sums) / self._weight(whole), child.depth):
+                elif self._leaves_rounds(int(best[ROWS]), whole, sums, child.depth):
                     top.subtrees.append(child)
                 else:
                     self._choose_columns(_Open(top, child))
@@ -193,11 +190,14 @@ class Tops:
     def _weight(self, sums: Array) -> int:
         return int(sums[: self._binning.rule.classes or 1].sum())
 
-    def _leaves_rounds(self, parents_rows: int, part_of_parent: float, depth: int) -> bool:
-        """If its rows surely fit a worker, and writing and reading them weighs less than its histograms would."""
-        if parents_rows > self._layout.pack_rows:
+    def _leaves_rounds(self, parents_rows: int, parents_sums: Array, sums: Array, depth: int) -> bool:
+        """If its rows fit a worker, and writing and reading them weighs less than its histograms would."""
+        binning, rule = self._binning, self._binning.rule
+        most_rows = rows = parents_rows * self._weight(sums) / self._weight(parents_sums)
+        if binning.has_weights:  # A light child may have nearly all the rows.
+            most_rows = min(parents_rows, int(sums[-1])) if rule.counts_draws else parents_rows
+        if most_rows > self._layout.pack_rows:
             return False
-        binning, rule, rows = self._binning, self._binning.rule, parents_rows * part_of_parent
         splits_left = min(2.0 ** min(rule.max_depth - depth, 62) - 1, rows / rule.draws_in_leaf)
         histogram_bytes = 8 * binning.tries * (GAP + 1) * rule.channels
         return bool(splits_left * histogram_bytes * self._layout.shares > 2 * rows * record_of(binning).itemsize)

@@ -1,0 +1,177 @@
+"""A worker as the captain of a line of batches. It posts their chores, waits for them, and decides."""
+
+from __future__ import annotations
+
+import logging
+import pickle
+import time
+from collections.abc import Sequence
+from typing import Any, Callable
+
+import numpy
+
+from .._errors import DidNotHappenError, MusterError, Status
+from .._forest.loops.layout import Array
+from .._forest.shelf import LostError, Parcel
+from .._run.board import patiently
+from .._run.threads import map_on_threads
+from .board import COUNT, MOVE, PACK, PERMITS, Board, Step
+from .plan import Plan
+from .program import grow_batch
+from .subtrees import Moved, Pack
+from .tops import Outline, Pass
+
+#: Longer decisions wait on the shelf, since they are kept to their batch's end.
+_MOST_DECIDED_BYTES = 4 << 10
+_LOOK_EVERY_SECONDS = 1.0
+_CALLS_AT_ONCE, _ITEMS_OF_A_CALL = 16, 64
+
+
+class _Overtaken(Exception):
+    """Another captain has been given the line, as this one seemed dead, and has got further."""
+
+
+def lead(board: Board, plan: Plan, line: int, check: Callable[[], None]) -> None:
+    """Two captains may have one line for a while, and then get the same results. `check` raises to make it leave."""
+    batch = line
+    while (batch := max(batch, board.batch_of(line))) in plan.batches:
+        check()
+        captain = _Captain(board, plan, batch, check)
+        try:
+            for number, tree in grow_batch(captain, board.shelf, plan, batch):
+                board.report(number, tree)
+        except _Overtaken:
+            if board.batch_of(line) == batch:
+                continue
+        except LostError:
+            if not captain.is_late():
+                raise
+            continue
+        board.go_on_to(line, batch + plan.layout.lines)
+        patiently(board.notes(batch).delete)
+        batch += plan.layout.lines
+    patiently(board.finished.count_down, line)
+
+
+class _Captain:
+    def __init__(self, board: Board, plan: Plan, batch: int, check: Callable[[], None]) -> None:
+        self._board, self._layout, self._batch, self._check = board, plan.layout, batch, check
+        self._notes = board.notes(batch)
+        #: What earlier captains have left.
+        self._found = patiently(lambda: dict(self._notes.items()))
+        #: The last tree of the group that it is at.
+        self._tree: int | None = None
+
+    def is_reported(self, tree: int) -> bool:
+        self._tree = tree
+        return self._board.is_reported(tree)
+
+    def is_late(self) -> bool:
+        """Whether another has finished its group, and so may have freed what it reads."""
+        return self._tree is not None and self._board.is_reported(self._tree)
+
+    def decide(self, step: int, own: Pass, decide: Callable[[Array], Array]) -> Array:
+        steps = [Step(self._batch, COUNT, step, window, self._layout.shares) for window in range(len(own.windows))]
+        shelf = self._board.shelf
+        if (outcome := self._found.get(steps[0].key("outcome"))) is None:
+            totals = [self._total(each, (own.census, window)) for each, window in zip(steps, own.windows)]
+            decisions = decide(numpy.concatenate(totals))
+            outcome = shelf.put(decisions, apart=decisions.nbytes > _MOST_DECIDED_BYTES)
+        else:
+            decisions = shelf.get(outcome)
+        self._close(steps, outcome)
+        return decisions
+
+    def move(self, step: int, outlines: Sequence[Outline]) -> list[list[Moved]]:
+        return self._results(Step(self._batch, MOVE, step, 0, self._layout.shares), outlines)
+
+    def grow(self, step: int, packs: Sequence[Pack]) -> list[Parcel]:
+        return self._results(Step(self._batch, PACK, step, 0, len(packs)), None, packs)
+
+    def _results(self, step: Step, terms: object, packs: Sequence[Pack] = ()) -> list[Any]:
+        if step.key("outcome") not in self._found:
+            self._total(step, terms, packs)
+        keys = list(map(step.key, range(step.parties)))
+        found: dict[str, bytes] = {}
+        for first in range(0, len(keys), _ITEMS_OF_A_CALL):
+            found |= patiently(self._notes.get_all, keys[first:][:_ITEMS_OF_A_CALL])
+        if len(found) < len(keys):
+            self._require_lead(step)
+            raise LostError("the forest's results are gone from the cluster")
+        self._close([step], True)
+        return [pickle.loads(found[key]) for key in keys]
+
+    def _total(self, step: Step, terms: object, packs: Sequence[Pack] = ()) -> Array:
+        start, totals, is_posted = time.monotonic(), self._board.totals(step), step.key("posted") in self._found
+
+        def total() -> Any:
+            nonlocal is_posted
+            if not is_posted:
+                self._post(step, terms, packs)
+                is_posted = True
+            if step.kind != PACK:
+                self._send_visitors(step.kind)
+            try:
+                return totals.total(0, limit=_LOOK_EVERY_SECONDS)
+            except MusterError as error:
+                if error.status is Status.DELETED:
+                    return None
+                if error.status is not Status.ABORTED:
+                    raise
+                # The cluster had no room for a chore's sums.
+                patiently(self._notes.remove, step.key("posted"))
+                is_posted = False
+                patiently(totals.delete)
+                raise DidNotHappenError(Status.FULL, error.message) from None
+
+        while (found := patiently(total)) is None:
+            self._check()
+            self._require_lead(step)
+        name, seconds = f"{step.kind}-{step.number}", time.monotonic() - start
+        logging.getLogger("muster").debug("batch %d: %s took %.3f s", self._batch, name, seconds)
+        return numpy.asarray(found)
+
+    def _post(self, step: Step, terms: object, packs: Sequence[Pack]) -> None:
+        def put(place: int) -> None:
+            shares = range(place, self._layout.shares, self._layout.places)
+            patiently(self._board.chores(step.kind, place).put_all, [[*step, share, b""] for share in shares])
+
+        patiently(self._notes.set, step.key("terms"), self._board.shelf.put(terms))
+        if step.kind == PACK:
+            items = [[*step, party, pickle.dumps(pack)] for party, pack in enumerate(packs)]
+            for first in range(0, len(items), _ITEMS_OF_A_CALL):
+                patiently(self._board.packs.put_all, items[first:][:_ITEMS_OF_A_CALL])
+        else:
+            map_on_threads("muster-forest", _CALLS_AT_ONCE, put, range(self._layout.places))
+        patiently(self._notes.set, step.key("posted"), True)
+
+    def _send_visitors(self, kind: str) -> None:
+        """To the places that have chores and no worker. There are none while each place's first seat is taken."""
+        board, places = self._board, range(self._layout.places)
+
+        def is_deserted(place: int) -> bool:
+            is_empty = patiently(board.holders(place).available) == PERMITS
+            return is_empty and patiently(board.chores(kind, place).peek) is not None
+
+        if patiently(board.seats.peek) in places and patiently(board.visits.peek) is None:
+            are_deserted = map_on_threads("muster-forest", _CALLS_AT_ONCE, is_deserted, places)
+            if deserted := [place for place in places if are_deserted[place]]:
+                patiently(board.visits.put_all, deserted)
+
+    def _require_lead(self, step: Step) -> None:
+        is_over = self._board.batch_of(self._batch % self._layout.lines) != self._batch
+        if is_over or patiently(self._notes.get, step.key("outcome")) is not None:
+            self._clear(step)
+            raise _Overtaken
+
+    def _close(self, steps: Sequence[Step], outcome: object) -> None:
+        if (key := steps[0].key("outcome")) not in self._found:
+            patiently(self._notes.set, key, outcome)
+        for step in steps:
+            if key not in self._found or step.key("terms") in self._found:
+                self._clear(step)
+
+    def _clear(self, step: Step) -> None:
+        """In this order, so that a late chore sees that it has to clear up after itself."""
+        patiently(self._notes.remove, step.key("terms"))
+        patiently(self._board.totals(step).delete)

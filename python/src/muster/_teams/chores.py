@@ -1,0 +1,79 @@
+"""A worker's doing of one chore. It may be late or be done twice, so it looks before and clears up after."""
+
+from __future__ import annotations
+
+import logging
+import pickle
+import time
+from functools import partial
+from typing import Any
+
+import numpy
+
+from .._errors import MusterError, Status
+from .._forest.shelf import LostError
+from .._forest.staff import Desk
+from .._run.board import patiently
+from . import subtrees
+from .board import COUNT, MOVE, Board, Step
+from .plan import Plan
+from .shares import Shares
+
+
+class Chores:
+    def __init__(self, board: Board, desk: Desk, plan: Plan) -> None:
+        self._board, self._desk, self._binning = board, desk, plan.binning
+        self.shares = Shares(partial(plan.load, board.shelf))
+        #: Whether it has written something after its batch was over.
+        self.was_late = False
+
+    def do(self, item: list[Any]) -> None:
+        step, party, start = Step(*item[:-2]), item[-2], time.monotonic()
+        notes, sums = self._board.notes(step.batch), numpy.zeros(1, numpy.int64)
+        found = patiently(notes.get_all, [step.key("terms"), step.key(party)])
+        if (terms := found.get(step.key("terms"))) is None:
+            return
+        if step.kind == COUNT:
+            census, window = self._board.shelf.get(terms)
+            sums = self.shares.use(party, partial(census.sums_in, self._binning))[window]
+        elif step.key(party) not in found:
+            if step.kind == MOVE:
+                self._move(step, party, self._board.shelf.get(terms))
+            else:
+                self._grow(step, party, pickle.loads(item[-1]))
+        name, seconds = f"{step.kind}-{step.number}", time.monotonic() - start
+        logging.getLogger("muster").debug("batch %d: %s of party %d took %.3f s", step.batch, name, party, seconds)
+        try:
+            patiently(self._board.totals(step).contribute, party, 0, sums)
+        except MusterError as error:
+            if error.status is not Status.ABORTED:  # The captain posts that step again.
+                raise
+        self._clear_if_late(step)
+
+    def _move(self, step: Step, share: int, outlines: Any) -> None:
+        moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._binning, outlines))
+        self._record(step, share, moved, [own.name for own in moved if own.name])
+
+    def _grow(self, step: Step, party: int, pack: subtrees.Pack) -> None:
+        try:
+            name = subtrees.grow(self._desk, self._binning, pack)
+        except LostError:
+            if not self._board.is_reported(pack.tree):  # Otherwise it is so late that its rows have been freed.
+                raise
+        else:
+            self._record(step, party, name, [name])
+
+    def _record(self, step: Step, party: int, result: object, names: list[str]) -> None:
+        pickled = pickle.dumps(result)
+        if patiently(self._board.notes(step.batch).put_if_absent, step.key(party), pickled) not in (None, pickled):
+            for name in names:
+                self._board.shelf.delete(name)
+
+    def _clear_if_late(self, step: Step) -> None:
+        notes = self._board.notes(step.batch)
+        found = patiently(notes.get_all, [step.key("terms"), step.key("outcome")])
+        if step.key("terms") not in found:
+            patiently(self._board.totals(step).delete)
+        if not found:
+            self.was_late = True
+            patiently(notes.delete)
