@@ -3,8 +3,11 @@
 import hashlib
 import signal
 import threading
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from random import Random
 
 import fsspec
 import numpy
@@ -16,10 +19,10 @@ from drawn_forests import counted, drawn_forest, nodes_of, on_threads, with_code
 import muster
 import muster.worker
 from muster._forest import retries, shelf, table
-from muster._forest.rows import Lots
+from muster._objects import Allreduce, Queue
 from muster._run import storage
-from muster._tasks.teams import Team
-from muster._teams import members, subtrees, tops
+from muster._teams import captains, chores, members, subtrees, tops
+from muster._teams.board import Board
 from muster._teams.plan import Layout, Plan
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
@@ -29,10 +32,15 @@ def lay_out(monkeypatch, layout):
     monkeypatch.setattr(Layout, "of", lambda *_: layout)
 
 
-def drawn_layout(seed, rows, teams=1):
+def layout_of(shares, *, places=1, holders=1, lines=1, batch=1, group=1, pack_rows=5000):
+    return Layout(shares, places, holders, lines, batch, group, pack_rows)
+
+
+def drawn_layout(seed, rows, lines=1):
     random = numpy.random.default_rng([seed, 1])
-    shares, batch, group = random.integers(1, [min(rows, 5) + 1, 4, 4]).tolist()
-    return Layout(teams, shares, batch, group, max(2, rows // int(random.choice([1, 4, 30]))))
+    shares, batch, group, holders = random.integers(1, [min(rows, 5) + 1, 4, 4, 4]).tolist()
+    pack_rows = max(2, rows // int(random.choice([1, 4, 30])))
+    return Layout(shares, int(random.integers(shares)) + 1, holders, lines, batch, group, pack_rows)
 
 
 @pytest.mark.parametrize("seed", range(112))
@@ -48,7 +56,7 @@ def test_any_layout_gives_the_trees_of_growing_depth_first(monkeypatch, seed):
 def test_so_do_any_teams_with_any_number_of_workers(run, monkeypatch, tmp_path, seed):
     forest, data = drawn_forest(seed, trees=5)
     expected = nodes_of(forest.fit(*data))
-    lay_out(monkeypatch, drawn_layout(seed, len(data[1]), teams=1 + seed % 3))
+    lay_out(monkeypatch, drawn_layout(seed, len(data[1]), lines=1 + seed % 3))
     monkeypatch.setattr(shelf, "_CHUNK_BYTES", 5000)
     with on_threads([1, 2, 7, 4][seed % 4], storage=tmp_path if seed % 5 % 2 else None) as night:
         assert nodes_of(forest.set_params(run=night).fit(*data)) == expected
@@ -82,7 +90,7 @@ def test_workers_with_little_memory_form_teams_and_move_rows_through_s3(run, lak
     ):
         assert fitted(lake, night) == expected
         assert not fsspec.filesystem("s3", skip_instance_cache=True).du(s3)
-    assert "teams=1, shares=3" in caplog.text
+    assert "shares=3, places=3, holders=1" in caplog.text
 
 
 def test_codes_that_matter_only_beside_another_feature_are_learnt(in_teams):
@@ -94,10 +102,10 @@ def test_codes_that_matter_only_beside_another_feature_are_learnt(in_teams):
 
 
 def test_a_block_that_is_too_large_for_a_round_takes_several(run, lake, monkeypatch):
-    expected, sizes, merge = fitted(lake, trees=1, max_depth=2), [], muster._tasks.task.MapWriter.merge
-    lay_out(monkeypatch, Layout(1, 2, 1, 1, 2))
+    expected = fitted(lake, trees=1, max_depth=2)
+    lay_out(monkeypatch, layout_of(2, places=2, pack_rows=2))
     monkeypatch.setattr(tops, "SUMS_OF_A_ROUND", 20_000)
-    monkeypatch.setattr(muster._tasks.task.MapWriter, "merge", lambda *all: sizes.append(len(all[2])) or merge(*all))
+    sizes = counted(monkeypatch, Allreduce, "contribute", lambda _totals, _party, _round, sums: len(sums))
     with on_threads(2) as night:
         assert fitted(lake, night, trees=1, max_depth=2) == expected
     assert max(sizes) == 20_000
@@ -109,41 +117,41 @@ def test_small_heaps_take_a_wide_tables_rounds(request, monkeypatch):
     X = numpy.random.default_rng(0).random((2000, 1200))
     forest = RandomForestRegressor(32, max_depth=1, max_features=None, growth="levels", random_state=0)
     expected = nodes_of(forest.fit(X, X.sum(axis=1)))
-    lay_out(monkeypatch, Layout(1, 2, 32, 32, 2))
+    lay_out(monkeypatch, layout_of(2, places=2, lines=2, batch=16, group=16, pack_rows=2))
     with muster.Run("small heaps", workers=2, cluster=nodes) as run:
         assert nodes_of(forest.set_params(run=run).fit(X, X.sum(axis=1))) == expected
 
 
-@pytest.mark.parametrize("has_room", [True, False])
-def test_rows_leave_the_root_once_if_there_is_room_to_remember_their_nodes(monkeypatch, has_room):
+@pytest.mark.parametrize("has_weights", [False, True])
+def test_a_node_leaves_the_top_as_soon_as_its_rows_are_known_to_fit(monkeypatch, has_weights):
     X = numpy.random.default_rng(0).random((20_000, 8))
-    forest, y = RandomForestClassifier(1, growth="levels", random_state=0), X[:, :4].sum(axis=1) > 2
-    expected = nodes_of(forest.fit(X, y))
-    lay_out(monkeypatch, Layout(1, 1, 1, 1, 40))  # Its top outgrows numbers of one byte.
-    monkeypatch.setattr(tops, "_TRAILS_TO_MEMORY", 1 if has_room else 1 << 40)
-    draws = counted(monkeypatch, Lots, "draws", lambda lots, _seed: len(lots.tickets))
-    assert nodes_of(forest.fit(X, y)) == expected
-    assert (draws[len(X)] == 1) == has_room
+    y, weights = X[:, 0] + X[:, 1] / 4, numpy.where(X[:, 0] > 0.9, 30.5, 1.5) if has_weights else None
+    lay_out(monkeypatch, layout_of(1, pack_rows=12_000))
+    packs = counted(monkeypatch, subtrees, "grow", lambda _desk, _binning, pack: (pack.roots[0].depth, pack.rows))
+    RandomForestRegressor(1, bootstrap=False, growth="levels", random_state=0).fit(X, y, weights)
+    depths, rows = zip(*packs)
+    assert max(rows) <= 12_000
+    assert (depths == (1, 1)) != has_weights
 
 
 @pytest.mark.parametrize(("depth", "moves"), [(3, False), (None, True)])
 def test_rows_move_only_if_the_histograms_that_are_left_would_weigh_more(monkeypatch, depth, moves):
     X = numpy.random.default_rng(0).random((40_000, 20))
-    lay_out(monkeypatch, Layout(1, 2, 1, 1, 40_000))
+    lay_out(monkeypatch, layout_of(2, pack_rows=40_000))
     moved = counted(monkeypatch, subtrees, "move")
     RandomForestClassifier(1, max_depth=depth, growth="levels", random_state=0).fit(X, X[:, :10].sum(axis=1) > 5)
     assert bool(moved) == moves
 
 
 def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, expected, tmp_path, monkeypatch):
-    lay_out(monkeypatch, Layout(1, 2, 3, 1, 5000))
+    lay_out(monkeypatch, layout_of(2, batch=3))
     names, waiting, totals, move = [], [], [], subtrees.move
+    given = counted(monkeypatch, Allreduce, "contribute", lambda own, *_: own)
 
     def note(*arguments):
         names.append((moved := move(*arguments)).name)
         waiting.append(sum(path.name in names for path in tmp_path.glob("*/*")))
-        (name,) = (own for own in night.client.map("run/leftovers").all().popitem()[1][2] if "team" in own)
-        totals.extend(key for key in night.client.map(name).keys() if key.startswith("totals"))  # noqa: SIM118
+        totals.extend(own.name for own in given if "count" in own.name and own.total(0, limit=0) is not None)
         return moved
 
     monkeypatch.setattr(subtrees, "move", note)
@@ -153,71 +161,108 @@ def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, ex
     assert (waiting, totals, loads[None]) == ([1, 2] * 6, [], 2)
 
 
-def test_a_throttled_fleet_fills_one_team_at_a_time(run, lake, expected, monkeypatch):
-    lay_out(monkeypatch, Layout(3, 2, 2, 2, 5000))
-    allowed, at_work, go_through = threading.Semaphore(2), [], members.go_through
+def test_a_throttled_fleet_gives_each_place_one_worker_first(run, lake, expected, monkeypatch):
+    lay_out(monkeypatch, layout_of(2, places=2, holders=3, lines=3))
+    allowed, places = threading.Semaphore(2), counted(monkeypatch, members._Member, "serve", lambda _, place: place)
 
     def launch(event):
         with allowed:
             muster.worker.handler({**event, "idle": 0.3})
 
-    def note(meeting, desk, plan, team):
-        at_work.append(team)
-        yield from go_through(meeting, desk, plan, team)
-
-    monkeypatch.setattr(members, "go_through", note)
     with muster.Run(uuid.uuid4().hex, 6, launch=launch) as night:
         assert fitted(lake, night) == expected
-    assert at_work == sorted(at_work)
+    assert places == {0: 1, 1: 1}
 
 
-def test_workers_that_have_time_for_one_task_each_finish_the_forest(run, lake, monkeypatch):
+@pytest.mark.parametrize("step", [(tops.Census, "sums_in"), (subtrees, "move"), (subtrees, "grow")])
+def test_a_worker_that_is_stuck_in_a_chore_holds_up_only_that_tree(run, lake, expected, monkeypatch, step):
+    lay_out(monkeypatch, layout_of(2, places=2, holders=2, lines=2))
+    first, take_step, reported = threading.Lock(), getattr(*step), counted(monkeypatch, Board, "report")
+
+    def stuck_once(*arguments):
+        if first.acquire(blocking=False):
+            eventually(lambda: reported[None] == 3)  # All of the other line's trees.
+        return take_step(*arguments)
+
+    monkeypatch.setattr(*step, stuck_once)
+    with on_threads(4) as night:
+        assert fitted(lake, night) == expected
+
+
+def test_workers_that_have_time_for_one_chore_each_finish_the_forest(run, lake, monkeypatch):
     expected = fitted(lake, trees=1)
-    lay_out(monkeypatch, Layout(1, 2, 1, 1, 15_000))
+    lay_out(monkeypatch, layout_of(2, places=2, pack_rows=15_000))
     monkeypatch.setattr(muster.worker, "seconds_left", lambda: 0)
-    tasks = counted(monkeypatch, members._InStore, "_share_of", lambda member, _: member)
+    done = counted(monkeypatch, chores.Chores, "do", lambda own, _: (own, threading.current_thread().name))
     with on_threads(2) as night:
         assert fitted(lake, night, trees=1) == expected
-    assert set(tasks.values()) == {1}
+    assert set(done.values()) == {1}
 
 
-def test_a_newcomer_decides_a_round_whose_scribe_left_and_frees_its_totals(run, lake, monkeypatch):
-    expected, run_round = fitted(lake, trees=1), members._InStore._run
-    lay_out(monkeypatch, Layout(1, 1, 1, 1, 5000))
+def test_a_new_captain_repeats_no_chore_and_no_decision(run, lake, monkeypatch):
+    expected, post, lead = fitted(lake, trees=3), captains._Captain._post, members.lead
+    lay_out(monkeypatch, layout_of(2, batch=3))
 
-    def leaving_after_each_task(member, *arguments):
-        value = run_round(member, *arguments)
-        if member._is_scribe:
-            raise members._Left
-        return value
+    def leaving(*arguments):
+        post(*arguments)
+        raise InterruptedError
 
-    monkeypatch.setattr(members._InStore, "_run", leaving_after_each_task)
+    def one_after_another(*arguments):
+        while True:
+            with suppress(InterruptedError):
+                return lead(*arguments)
+
+    monkeypatch.setattr(captains._Captain, "_post", leaving)
+    monkeypatch.setattr(members, "lead", one_after_another)
     decided = counted(monkeypatch, tops.Tops, "decide", lambda _, own, totals: totals.tobytes())
-    with on_threads() as night:
-        assert fitted(lake, night, trees=1) == expected
-    assert set(decided.values()) == {1}
-
-
-def test_a_newcomer_makes_no_call_for_the_rounds_that_are_decided_or_reported(run, lake, monkeypatch):
-    expected, levels, level = fitted(lake, trees=3), [], Team.level
-    lay_out(monkeypatch, Layout(1, 1, 3, 1, 5000))
-    monkeypatch.setattr(members._InStore, "_run", leaving_before_its_second_task(members._InStore._run))
-    monkeypatch.setattr(
-        Team, "level", lambda team, number, **terms: levels.append(number) or level(team, number, **terms)
-    )
+    done = counted(monkeypatch, chores.Chores, "do", lambda _, item: tuple(item))
     with on_threads() as night:
         assert fitted(lake, night, trees=3) == expected
-    assert len(set(levels)) > 10
-    assert max(map(levels.count, levels)) <= 4  # The rounds of moving and growing are passed until the next report.
+    assert set(decided.values()) == set(done.values()) == {1}
+    assert len(done) > 20
 
 
-def leaving_before_its_second_task(run_round):
-    def run(member, *arguments):
-        if member._is_scribe:
-            raise members._Left
-        return run_round(member, *arguments)
+@pytest.mark.parametrize("seed", range(8))
+def test_chores_and_lines_that_are_given_twice_or_late_change_no_bit(run, monkeypatch, tmp_path, seed):
+    """As when a worker freezes until its leases have lapsed, and then carries on."""
+    forest, data = drawn_forest([1, 2, 4, 5, 9, 10, 11, 14][seed], trees=4)
+    expected, chance, put_all = nodes_of(forest.fit(*data)), Random(seed), Queue.put_all
+    lay_out(monkeypatch, drawn_layout(seed, len(data[1]), lines=1 + seed % 2)._replace(holders=3))
 
-    return run
+    def some_twice(queue, items):
+        is_work = "teams-" in queue.name and not queue.name.endswith("seats")
+        copies = [item for item in items if is_work and (queue.name.endswith("lines") or chance.random() < 0.3)]
+        return put_all(queue, [*items, *copies])
+
+    def sometimes_late(step):
+        def take(*arguments):
+            time.sleep(0.2 * (chance.random() < 0.1))
+            return step(*arguments)
+
+        return take
+
+    monkeypatch.setattr(Queue, "put_all", some_twice)
+    monkeypatch.setattr(captains, "_LOOK_EVERY_SECONDS", 0.05)
+    for step in (tops.Census, "sums_in"), (tops.Tops, "decide"), *((subtrees, own) for own in ("move", "grow")):
+        monkeypatch.setattr(*step, sometimes_late(getattr(*step)))
+    monkeypatch.setattr(subtrees, "packs_of", sometimes_late(subtrees.packs_of))
+    with on_threads(5, storage=tmp_path if seed % 3 else None) as night:
+        assert nodes_of(forest.set_params(run=night).fit(*data)) == expected
+
+
+def test_a_step_whose_totals_found_no_room_is_posted_again(run, lake, expected, monkeypatch):
+    lay_out(monkeypatch, layout_of(2, places=2, batch=3, group=3))
+    aborted, contribute = {}, Allreduce.contribute
+
+    def failing_once(totals, party, *rest):
+        if party and aborted.setdefault(totals.name.split("/")[-3].partition("-")[0], totals) is totals:
+            totals.abort("no room")
+        return contribute(totals, party, *rest)
+
+    monkeypatch.setattr(Allreduce, "contribute", failing_once)
+    with on_threads(2) as night:
+        assert fitted(lake, night) == expected
+    assert set(aborted) == {"count", "move", "pack"}
 
 
 @pytest.mark.parametrize("step", [(Plan, "load"), (subtrees, "move"), (subtrees, "grow")])
@@ -225,11 +270,11 @@ def leaving_before_its_second_task(run_round):
 def test_storage_that_fails_is_tried_again_or_leaves_the_finished_work(
     run, lake, expected, tmp_path, monkeypatch, step, failures
 ):
-    """It begins to fail when the step is taken for the second team."""
-    lay_out(monkeypatch, Layout(2, 2, 3, 3, 5000))
+    """It begins to fail when the step is taken for the second batch. The worker has no room for all the shares."""
+    lay_out(monkeypatch, layout_of(4, batch=3, group=3))
     monkeypatch.setattr(retries, "SECONDS_OF_TRYING", 30 if failures == 2 else 0)
-    steps, left, name = counted(monkeypatch, *step), [failures], uuid.uuid4().hex
     grafts = counted(monkeypatch, subtrees, "grafted")
+    steps, left, name = counted(monkeypatch, *step, lambda *_: grafts[None]), [failures], uuid.uuid4().hex
 
     def failing(action):
         def act(*arguments):
@@ -241,7 +286,7 @@ def test_storage_that_fails_is_tried_again_or_leaves_the_finished_work(
         return act
 
     def is_due():
-        return left[0] > 0 and steps[None] > (6 if step[1] == "move" else 2)
+        return left[0] > 0 and steps[3] > 0
 
     for action in "read", "write":
         monkeypatch.setattr(storage, action, failing(getattr(storage, action)))
@@ -265,7 +310,7 @@ def test_workers_wait_for_room_that_runs_out_while_the_trees_grow(run, lake, exp
         return take_step(*arguments)
 
     if step[0] is not table.Table:
-        lay_out(monkeypatch, Layout(1, 2, 3, 3, 5000))
+        lay_out(monkeypatch, layout_of(2, batch=3, group=3))
     monkeypatch.setattr(*step, fill_first)
     with on_threads() as night, ThreadPoolExecutor() as pool:
         fitting = pool.submit(fitted, lake, night)
