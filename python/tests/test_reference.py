@@ -22,6 +22,11 @@ def test_a_page_that_is_made_from_the_source_is_current(page):
     assert (ROOT / "docs" / page).read_text(encoding="utf-8") == made, "run `python python/write_reference.py`"
 
 
+def test_the_index_leads_to_every_page():
+    index = (ROOT / "docs/README.md").read_text(encoding="utf-8")
+    assert {path.name for path in ROOT.glob("docs/*.md")} - set(re.findall(r"]\(([\w-]+\.md)", index)) == {"README.md"}
+
+
 def lacking_advice(names):
     """Those that do not head a row of a table whose last cell says what to do."""
     assert names
