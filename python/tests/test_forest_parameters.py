@@ -58,6 +58,12 @@ def test_min_impurity_decrease(growth, classes, criterion, least, has_weights):
     assert_grows_scikit_learns_tree(growth, classes, has_weights, criterion=criterion, min_impurity_decrease=least)
 
 
+@pytest.mark.parametrize("has_weights", [False, True])
+@pytest.mark.parametrize("classes", [0, 2, 4])
+def test_min_weight_fraction_leaf(growth, classes, has_weights):
+    assert_grows_scikit_learns_tree(growth, classes, has_weights, min_weight_fraction_leaf=0.0401)
+
+
 def test_the_out_of_bag_score_is_that_of_the_trees_as_they_are_cut_back(growth):
     model = RandomForestRegressor(25, min_impurity_decrease=1e6, oob_score=True, growth=growth, random_state=0)
     assert model.fit(*table(500, 0)).oob_score_ == pytest.approx(0, abs=0.01)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections import Counter
 from collections.abc import Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy
@@ -89,6 +90,8 @@ class Binning:
             int(max(recipe.min_samples_split, 2 * recipe.min_samples_leaf)),
             int(recipe.min_samples_leaf),
             bool(recipe.by_entropy),
+            bool(recipe.draws_cuts),
+            math.ceil(recipe.min_weight_fraction_leaf * recipe.sample_share * summary.total_weight * self._scale),
         )
         #: How many amounts each row has.
         self.amount_count = (
@@ -108,6 +111,17 @@ class Binning:
             classes, amounts = rows.targets[:0], numpy.column_stack([weights, sums, squares])
         bins = self._find_bins(rows.features)
         return Binned(bins, lots, classes.astype(numpy.int32), amounts.astype(numpy.int64, order="C"))
+
+    @cached_property
+    def middles(self) -> tuple[Array, Array]:
+        """A value amid each bin, column after column, and where each column's begin. Only drawn cuts need them."""
+        middles = numpy.zeros(len(self._edges) * self.rule.draws_cuts)
+        for first, gap in zip(self._first_edges, self.gaps) if self.rule.draws_cuts else ():
+            edges = (own := self._edges[first : first + gap])[numpy.isfinite(own)]
+            if len(edges) > 1:  # An outer bin is taken to be as wide as its neighbour.
+                bounds = numpy.concatenate([2 * edges[:1] - edges[1], edges, 2 * edges[-1:] - edges[-2]])
+                middles[first : first + len(edges) + 1] = (bounds[:-1] + bounds[1:]) / 2
+        return middles, self._first_edges.copy()  # Shared arrays are read-only, and would be compiled for again.
 
     def thresholds(self, columns: Array, last_left_bins: Array) -> Array:
         thresholds: Array = self._edges[self._first_edges[columns] + last_left_bins]

@@ -28,6 +28,9 @@ class Recipe(NamedTuple):
     min_impurity_decrease: float = 0.0
     #: The features whose values are ranks.
     categories: tuple[int, ...] = ()
+    #: Whether a node draws one cut for each feature that it tries, as extra trees do.
+    draws_cuts: bool = False
+    min_weight_fraction_leaf: float = 0.0
 
     @property
     def drawn_share(self) -> float:

@@ -86,6 +86,7 @@ class Table:
             binning.entries.copy(),
             int(binning.tries),
             numpy.concatenate(amounts),
+            binning.middles,
         )
 
     def grow(self, seed: int, depth: int = 0) -> Tree:

@@ -46,7 +46,7 @@ def _load_teams_loops(binning: Binning) -> None:
     layout, found = (none, none.reshape(0, 4)), none.reshape(0, histograms.SUMS)
     cells, drawn = (share.bins, share.classes, share.amounts), (none, none, share.lots.copies)
     histograms.add_rows(cells, drawn, none, layout, rule, none)
-    histograms.find_splits(none, layout, rule, (none, none), found, found.view(numpy.float64))
+    histograms.find_splits(none, layout, (none, binning.middles), rule, (none, none), found, found.view(numpy.float64))
     histograms.choose_entries(none, 0, 0, none)
     histograms.is_open(numpy.zeros(rule.channels, numpy.int64), 0, rule)
     histograms.key_of_child(0, 0)

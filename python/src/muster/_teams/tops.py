@@ -149,7 +149,8 @@ class Tops:
         found = numpy.full((len(own.nodes), SUMS + 2 * rule.channels), -1, numpy.int64)
         filled = numpy.empty(self._binning.gaps.max() + 2, numpy.int64)
         room = filled, numpy.empty(rule.classes or 1 + rule.sum_digits, numpy.int64)
-        histograms.find_splits(totals, (own.firsts, own.blocks), rule, room, found, found.view(numpy.float64))
+        lots = numpy.array([node.root.key for node in own.nodes], numpy.int64), self._binning.middles
+        histograms.find_splits(totals, (own.firsts, own.blocks), lots, rule, room, found, found.view(numpy.float64))
         return found
 
     def apply(self, own: Pass, decisions: Array) -> None:

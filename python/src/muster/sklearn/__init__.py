@@ -5,5 +5,6 @@ with muster.Run("night", workers=8) as run:
 """
 
 from ._estimators import RandomForestClassifier, RandomForestRegressor
+from ._extra_trees import ExtraTreesClassifier, ExtraTreesRegressor
 
-__all__ = ["RandomForestClassifier", "RandomForestRegressor"]
+__all__ = ["ExtraTreesClassifier", "ExtraTreesRegressor", "RandomForestClassifier", "RandomForestRegressor"]

@@ -39,6 +39,7 @@ _OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
 class _Forest(BaseEstimator):  # type: ignore[misc]
     _plain: ClassVar[Any]
     _criteria: ClassVar[tuple[str, ...]]
+    _draws_cuts: ClassVar[bool] = False
     #: By the numbers of their features.
     _categories: dict[int, Ranks]
 
@@ -50,10 +51,12 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         max_depth: int | None = None,
         min_samples_split: float = 2,
         min_samples_leaf: float = 1,
+        min_weight_fraction_leaf: float = 0.0,
         max_features: str | float | None = "default",
         min_impurity_decrease: float = 0.0,
         bootstrap: bool = True,
         oob_score: bool = False,
+        n_jobs: int | None = None,
         random_state: Any = None,
         max_samples: float | None = None,
         growth: str = "auto",
@@ -63,6 +66,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         """The other parameters, and their defaults, are scikit-learn's.
 
         Args:
+            n_jobs: The threads of a prediction. Training takes its cores from the run.
             growth: "trees" gives each worker all the rows and whole trees. "levels" bins the rows, shards them and
                 merges histograms. "auto" chooses by the table's size.
             max_bins: Of a feature, for "levels". At 255, which is the most, a feature that needs more gets them.
@@ -73,10 +77,12 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         self.max_depth = max_depth
         self.min_samples_split = min_samples_split
         self.min_samples_leaf = min_samples_leaf
+        self.min_weight_fraction_leaf = min_weight_fraction_leaf
         self.max_features = max_features
         self.min_impurity_decrease = min_impurity_decrease
         self.bootstrap = bootstrap
         self.oob_score = oob_score
+        self.n_jobs = n_jobs
         self.random_state = random_state
         self.max_samples = max_samples
         self.growth = growth
@@ -156,6 +162,8 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
     def _check_parameters(self) -> None:
         self._unfitted()._validate_params()
         check_scalar(self.max_bins, "max_bins", Integral, min_val=2, max_val=MOST_BINS)
+        if self.n_jobs == 0:
+            raise ValueError("n_jobs must be a number of threads, or -1 for all cores, not 0")
         if self.growth not in ("auto", "trees", "levels"):
             raise ValueError(f"growth must be 'auto', 'trees' or 'levels', not {self.growth!r}")
         if not isinstance(self.run, (Run, type(None))):
@@ -175,10 +183,11 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         parameters = {
             **self.get_params(deep=False),
             "run": None,
+            "n_jobs": None,
             "random_state": None,
             "oob_score": bool(self.oob_score),
         }
-        with Training(self.run, seeds, (is_classifier(self), parameters)) as training, training.progress:
+        with Training(self.run, seeds, (self._plain.__name__, parameters)) as training, training.progress:
             if isinstance(y, str):
                 summary, categories = self._read(training, X, y, sample_weight, features, exclude)
             else:
@@ -273,6 +282,8 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             self.criterion in ("entropy", "log_loss"),
             float(self.min_impurity_decrease),
             tuple(self._categories),
+            self._draws_cuts,
+            float(self.min_weight_fraction_leaf),
         )
 
     def _sample_share(self, summary: Summary) -> float:
@@ -330,10 +341,12 @@ class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
         max_depth: int | None = None,
         min_samples_split: float = 2,
         min_samples_leaf: float = 1,
+        min_weight_fraction_leaf: float = 0.0,
         max_features: str | float | None = "default",
         min_impurity_decrease: float = 0.0,
         bootstrap: bool = True,
         oob_score: bool = False,
+        n_jobs: int | None = None,
         random_state: Any = None,
         class_weight: Any = None,
         max_samples: float | None = None,
@@ -348,10 +361,12 @@ class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
             max_depth=max_depth,
             min_samples_split=min_samples_split,
             min_samples_leaf=min_samples_leaf,
+            min_weight_fraction_leaf=min_weight_fraction_leaf,
             max_features=max_features,
             min_impurity_decrease=min_impurity_decrease,
             bootstrap=bootstrap,
             oob_score=oob_score,
+            n_jobs=n_jobs,
             random_state=random_state,
             max_samples=max_samples,
             growth=growth,

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import Any, Callable, NamedTuple
 
 import numpy
-from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
+from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor, ExtraTreeClassifier, ExtraTreeRegressor
 from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
 
 from .._forest.binning import Binning
@@ -19,6 +19,8 @@ from .._forest.rows import THREADS, Array, Lots, Rows, power_of_two_above
 from .._forest.table import Tree as BinnedTree
 from .._forest.tries import further_entries, with_entries
 from .._run.threads import map_on_threads
+
+_KINDS = (DecisionTreeRegressor, DecisionTreeClassifier), (ExtraTreeRegressor, ExtraTreeClassifier)
 
 
 class WholeJob(NamedTuple):
@@ -140,12 +142,13 @@ def _fitted(recipe: Recipe, seed: int, features: int, depth: int, nodes: Array, 
 
 
 def _unfitted(recipe: Recipe, seed: int) -> Any:
-    return (DecisionTreeClassifier if recipe.classes else DecisionTreeRegressor)(
+    return _KINDS[recipe.draws_cuts][recipe.classes > 0](
         criterion="entropy" if recipe.by_entropy else "gini" if recipe.classes else "squared_error",
         min_impurity_decrease=recipe.min_impurity_decrease,
         max_depth=recipe.max_depth,
         max_features=recipe.max_features,
         min_samples_split=recipe.min_samples_split,
         min_samples_leaf=recipe.min_samples_leaf,
+        min_weight_fraction_leaf=recipe.min_weight_fraction_leaf,
         random_state=seed,
     )

@@ -9,7 +9,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 
 from .compiling import compiled, inlined, prefetch, take_marks
 from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array, Rule
-from .nodes import NO_MERIT, best_cut, best_cut_of_pairs, child_key, may_split, shuffle, unshuffle
+from .nodes import NO_MERIT, best_cut, best_cut_of_pairs, child_key, drawn_cut, may_split, shuffle, unshuffle
 
 _LINE_BYTES = 64
 #: More than these are cleared by a call of `memset` for each bin.
@@ -38,6 +38,7 @@ class Cells(NamedTuple):
     tries: int
     #: By row, what each draw adds to the sums. Rows with no amounts add 1 to their class.
     amounts: Array
+    middles: tuple[Array, Array]
 
 
 class Room(NamedTuple):
@@ -277,7 +278,7 @@ def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Ru
         _gather(cells, items, room.tried[:count], room.bins)
         for rank in range(count):
             bins, gap = room.bins[rank * size : rank * size + size], cells.gaps[room.tried[rank]]
-            if gap == GAP and _has_pairs(cells, rule):
+            if gap == GAP and _has_pairs(cells, rule) and not rule.draws_cuts:
                 filled = room.filled[: _count_pairs(room, bins)]
                 merit, last_left, gaps_left = best_cut_of_pairs(room.pairs, filled, room.merits, rule, best)
             else:
@@ -285,8 +286,12 @@ def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Ru
                 stride = width + rule.counts_draws
                 _count(room, bins, stride, cells.amounts.shape[1] == 0, rule)
                 filled = room.filled[: _list_filled(room, bins, gap)]
-                histogram = room.histogram, stride, gap
-                merit, last_left, gaps_left = best_cut(histogram, filled, room.whole, room.left[:width], rule, best)
+                histogram, left = (room.histogram, stride, gap), room.left[:width]
+                if rule.draws_cuts:
+                    lot = key, room.tried[rank], cells.middles
+                    merit, last_left, gaps_left = drawn_cut(histogram, filled, room.whole, left, rule, best, lot)
+                else:
+                    merit, last_left, gaps_left = best_cut(histogram, filled, room.whole, left, rule, best)
                 _clear(room.histogram, filled, stride)
             if merit > best:
                 best, kept_at = merit, rank * size

@@ -11,7 +11,7 @@ from numba import uint64
 from .cells import bin_in
 from .compiling import compiled
 from .layout import FEATURE, GAPS_GO_LEFT, LAST_LEFT_BIN, Array, Rule
-from .nodes import NO_MERIT, best_cut, child_key, may_split, shuffle, unshuffle
+from .nodes import NO_MERIT, best_cut, child_key, drawn_cut, may_split, shuffle, unshuffle
 
 #: A decision begins as a split does. These follow, and then the left child's sums and the node's own.
 ROWS, MERIT, SUMS = range(3, 6)
@@ -50,9 +50,15 @@ def add_rows(
 
 @compiled
 def find_splits(
-    totals: Array, layout: tuple[Array, Array], rule: Rule, room: tuple[Array, Array], found: Array, merits: Array
+    totals: Array,
+    layout: tuple[Array, Array],
+    lots: tuple[Array, tuple[Array, Array]],
+    rule: Rule,
+    room: tuple[Array, Array],
+    found: Array,
+    merits: Array,
 ) -> None:
-    """`merits` is `found` as floats."""
+    """`lots` has the nodes' keys and the bins' middles. `merits` is `found` as floats."""
     (firsts, blocks), (filled, left), channels = layout, room, (found.shape[1] - SUMS) // 2
     for node in range(len(found)):
         left_sums, whole = found[node, SUMS : SUMS + channels], found[node, SUMS + channels :]
@@ -69,8 +75,12 @@ def find_splits(
                 filled[count], count = own, count + (weight > 0)
             if count < 2 or not may_split(whole, 0, rule):
                 continue
-            best = merits[node, MERIT]
-            merit, last_left, gaps_left = best_cut((sums, channels, gap), filled[:count], whole, left, rule, best)
+            best, histogram = merits[node, MERIT], (sums, channels, gap)
+            if rule.draws_cuts:
+                lot = lots[0][node], blocks[block, 0], lots[1]
+                merit, last_left, gaps_left = drawn_cut(histogram, filled[:count], whole, left, rule, best, lot)
+            else:
+                merit, last_left, gaps_left = best_cut(histogram, filled[:count], whole, left, rule, best)
             if merit > best:
                 merits[node, MERIT], found[node, FEATURE] = merit, blocks[block, 0]
                 found[node, LAST_LEFT_BIN], found[node, GAPS_GO_LEFT] = last_left, gaps_left

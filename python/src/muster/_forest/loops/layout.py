@@ -33,6 +33,9 @@ class Rule(NamedTuple):
     draws_to_split: int
     draws_in_leaf: int
     by_entropy: bool
+    draws_cuts: bool
+    #: The least, as an amount.
+    weight_in_leaf: int
 
     @property
     def channels(self) -> int:

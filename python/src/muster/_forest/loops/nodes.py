@@ -76,11 +76,11 @@ def may_split(sums: Array, depth: int, rule: Rule) -> bool:
     if depth >= rule.max_depth or (rule.counts_draws and sums[-1] < rule.draws_to_split):
         return False
     if not rule.classes:
-        return _moments(sums, rule)[1] > 0
-    present = 0
+        return sums[0] >= 2 * rule.weight_in_leaf and _moments(sums, rule)[1] > 0
+    present = weight = 0
     for channel in range(rule.classes):
-        present += sums[uint64(channel)] > 0
-    return present > 1
+        present, weight = present + (sums[uint64(channel)] > 0), weight + sums[uint64(channel)]
+    return present > 1 and weight >= 2 * rule.weight_in_leaf
 
 
 @inlined
@@ -118,16 +118,16 @@ def _scan(
     whole: Array,
     left: Array,
     draws: int,
-    form: tuple[int, int, int, bool],
+    form: tuple[int, int, int, int, bool],
     rule: Rule,
     best: float,
 ) -> tuple[float, int, bool]:
     """Adds the filled bins to the left one by one. Gives the first highest merit, its place and if the left is heavier.
 
-    `form` has the number of a bin's sums, that of those that tell a merit, the fewest draws of a leaf, and whether
-    entropy decides.
+    `form` has the number of a bin's sums, that of those that tell a merit, the fewest draws and the least weight of
+    a leaf, and whether entropy decides.
     """
-    (stride, width, fewest_draws, by_entropy), found, is_left_heavier = form, -1, False
+    (stride, width, fewest_draws, least_weight, by_entropy), found, is_left_heavier = form, -1, False
     weighs = -1 if rule.classes else 0  # A mask, as a second class adds to the weight and a regression's sum does not.
     first, second, weight, total, digit = left[0], left[1], whole[0] + (whole[1] & weighs), whole[1], 1 / rule.base
     for place in range(len(filled)):
@@ -160,7 +160,7 @@ def _scan(
             draws += sums[uint64(at + stride - 1)]
             if min(draws, whole[-1] - draws) < fewest_draws:
                 continue
-        if merit > best:
+        if merit > best and not (least_weight and min(left_weight, right_weight) < least_weight):
             best, found, is_left_heavier = merit, place, left_weight > right_weight
     return best, found, is_left_heavier
 
@@ -186,14 +186,56 @@ def best_cut(
         draws = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
         cuts = filled[: max(0, count - 1 + has_gaps - gaps_go_left)]
         # The usual form gets a loop of its own, with these numbers built in.
-        if stride == 2 and rule.classes <= 2 and not rule.by_entropy:
-            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, (2, 2, 1, False), rule, best)
+        if stride == 2 and rule.classes <= 2 and not rule.by_entropy and not rule.weight_in_leaf:
+            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, (2, 2, 1, 0, False), rule, best)
         else:
-            form = stride, len(left), rule.draws_in_leaf, rule.by_entropy
+            form = stride, len(left), rule.draws_in_leaf, rule.weight_in_leaf, rule.by_entropy
             best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, form, rule, best)
         if found >= 0:
             last_left, gaps_left = _placed(filled, found, gap, gaps_go_left, is_left_heavier)
     return best, last_left, gaps_left
+
+
+@compiled
+def drawn_cut(
+    histogram: tuple[Array, int, int],
+    filled: Array,
+    whole: Array,
+    left: Array,
+    rule: Rule,
+    best: float,
+    lot: tuple[int, int, tuple[Array, Array]],
+) -> tuple[float, int, bool]:
+    """As `best_cut`, of one cut that is drawn evenly between the values of the first and the last filled bin.
+
+    `lot` has the node's key, the column, and the table's `Binning.middles`.
+    """
+    (sums, stride, gap), (key, column, (all_middles, firsts)) = histogram, lot
+    has_gaps, chance = filled[-1] == gap, _mixed(_mixed(~key) + uint64(column))
+    count, middles = len(filled) - has_gaps, all_middles[firsts[column] :]
+    if len(filled) < 2:
+        return best, 0, False
+    last_left, gaps_go_left = gap - 1, False  # Unless the values differ, only gaps go right.
+    if count > 1:
+        last_left, end, gaps_go_left = filled[0], filled[count - 1], has_gaps and chance & uint64(1) > 0
+        value = middles[last_left] + (middles[end] - middles[last_left]) * (chance >> uint64(11)) * 2.0**-53
+        while end - last_left > 1:
+            half = (last_left + end) >> 1
+            last_left, end = (half, end) if middles[uint64(half)] <= value else (last_left, half)
+    place = 0
+    while place + 1 < count and filled[uint64(place + 1)] <= last_left:
+        place += 1
+    draws = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
+    for channel in range(len(left)):
+        left[uint64(channel)] = sums[uint64(gap * stride + channel)] if gaps_go_left else 0
+    for earlier in range(place):
+        at = filled[uint64(earlier)] * stride
+        draws += sums[uint64(at + stride - 1)]
+        for channel in range(len(left)):
+            left[uint64(channel)] += sums[uint64(at + channel)]
+    form = stride, len(left), rule.draws_in_leaf, rule.weight_in_leaf, rule.by_entropy
+    best, _, is_left_heavier = _scan(sums, filled[place : place + 1], whole, left, draws, form, rule, best)
+    return best, last_left, gaps_go_left if has_gaps else is_left_heavier
 
 
 @inlined
@@ -210,7 +252,7 @@ def best_cut_of_pairs(pairs: Array, filled: Array, merits: Array, rule: Rule, be
     filled one. `merits` is room.
     """
     last_left, gaps_left, has_gaps, whole = 0, False, filled[-1] == GAP, pairs[len(filled) - 1]
-    weight, total, fewest = float(int32(whole)), float(whole >> 32), float(rule.draws_in_leaf)
+    weight, total, fewest = float(int32(whole)), float(whole >> 32), float(max(rule.draws_in_leaf, rule.weight_in_leaf))
     for gaps_go_left in range(1 + (has_gaps and len(filled) > 1)):
         gaps = whole - pairs[len(filled) - 2] if gaps_go_left else 0
         count, highest = len(filled) - 1 - gaps_go_left, -1
