@@ -57,6 +57,11 @@ def test_the_images_worker_compiles_nothing_and_needs_none_of_the_drivers_other_
             there, here = (kind(**settings, run=where).fit(*table) for where in (night, None))
             assert there.oob_score_ == here.oob_score_ > 0.8
             assert numpy.array_equal(there.feature_importances_, here.feature_importances_)
+        table = pyarrow.table({**columns, "shop": (rows[:, 2] > 0).astype(str)})
+        pyarrow.parquet.write_table(table, source := tmp_path / "shops.parquet")
+        model = RandomForestClassifier(3).fit(table, columns["label"], exclude=["label"]).set_params(run=night)
+        assert model.score(source, "label") == model.score(table, columns["label"])
+        assert model.predict_to(source, tmp_path / "predictions", keep=["shop"]) == len(rows)
     printed = (tmp_path / "output").read_text()
     assert "data loaded" in printed
     assert "data saved" not in printed

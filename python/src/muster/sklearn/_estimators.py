@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, ClassVar
 
 import numpy
 from sklearn import ensemble, metrics
-from sklearn.base import BaseEstimator, ClassifierMixin, RegressorMixin, is_classifier
+from sklearn.base import ClassifierMixin, RegressorMixin, is_classifier
 from sklearn.utils import check_random_state, check_scalar
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import _check_sample_weight, check_is_fitted, validate_data
@@ -21,8 +21,10 @@ from .._forest.edges import MOST_BINS
 from .._forest.recipe import Recipe
 from .._forest.rows import Array, Rows
 from .._forest.summary import Summary
+from .._model.forest import Batch
 from .._run.run import Run
 from ._class_weights import check_class_weight
+from ._serving import ScoringFiles, Serving, names_of
 from ._training import Training, growth_for
 
 if TYPE_CHECKING:
@@ -36,7 +38,7 @@ _LARGEST_ERRORS = 1e300
 _OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
 
 
-class _Forest(BaseEstimator):  # type: ignore[misc]
+class _Forest(Serving):
     _plain: ClassVar[Any]
     _criteria: ClassVar[tuple[str, ...]]
     _draws_cuts: ClassVar[bool] = False
@@ -103,16 +105,9 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         for name in _OUT_OF_BAG:
             fitted.__dict__.pop(name, None)
         fitted._fit(X, y, sample_weight, features, exclude)
+        fitted._batches = [Batch(len(fitted.estimators_), fitted._categories)]
         self.__dict__ = fitted.__dict__
         return self
-
-    def predict(self, X: Any) -> Any:
-        forest, X = self._with_features_of(X)
-        return forest.predict(X)
-
-    @property
-    def feature_importances_(self) -> Any:
-        return self._trees().feature_importances_
 
     def to_sklearn(self) -> Any:
         """A forest of scikit-learn's own with these trees, whose pickle loads without Muster.
@@ -141,17 +136,6 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         vars(forest).pop("feature_names_in_", None)
         forest.estimators_, forest.estimator_, forest.n_outputs_ = list(self.estimators_), forest.estimator, 1
         return forest
-
-    def _with_features_of(self, X: Any) -> tuple[Any, Any]:
-        """A plain forest, and what it takes for these rows."""
-        check_is_fitted(self, "estimators_")
-        if hasattr(self, "feature_names_in_") and (names := _names_of(X)):
-            from ._frames import for_predicting
-
-            return self._trees(), for_predicting(X, names, self.feature_names_in_.tolist(), self._categories)
-        if self._categories:
-            raise ValueError(f"a model with categories needs a data frame with named columns, not {type(X).__name__}")
-        return self.to_sklearn(), X
 
     def _unfitted(self) -> Any:
         given = {name: value for name, value in self.get_params(deep=False).items() if name not in _OWN_PARAMETERS}
@@ -211,7 +195,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
     def _validate(self, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any) -> tuple[Rows, dict[int, Any]]:
         """Also gives the categories' texts, by the numbers of their features."""
         texts: dict[int, Any] = {}
-        if names := _names_of(X):
+        if names := names_of(X):
             from .._lake.choice import Choice
             from ._frames import for_training
 
@@ -306,12 +290,6 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         self.oob_score_ = score(targets[known], guesses[known]) if known.any() else math.nan
 
 
-def _names_of(X: Any) -> list[str]:
-    """Of a frame's columns, if they all have one. Arrow's tables have `column_names`, and others `columns`."""
-    names = list(getattr(X, "column_names" if hasattr(type(X), "column_names") else "columns", ()))
-    return names if all(isinstance(name, str) for name in names) else []
-
-
 def _check_sizes(summary: Summary) -> None:
     if not summary.total_weight:
         raise ValueError("all sample weights are zero")
@@ -327,7 +305,7 @@ def _check_sizes(summary: Summary) -> None:
         )
 
 
-class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
+class RandomForestClassifier(ScoringFiles, ClassifierMixin, _Forest):  # type: ignore[misc]
     """A forest that predicts classes. One `random_state` gives one model, whichever workers grow it."""
 
     _plain = ensemble.RandomForestClassifier
@@ -376,11 +354,10 @@ class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
         self.class_weight = class_weight
 
     def predict_proba(self, X: Any) -> Any:
-        forest, X = self._with_features_of(X)
-        return forest.predict_proba(X)
+        return self._means(X)
 
 
-class RandomForestRegressor(RegressorMixin, _Forest):  # type: ignore[misc]
+class RandomForestRegressor(ScoringFiles, RegressorMixin, _Forest):  # type: ignore[misc]
     """A forest that splits by squared error. One `random_state` gives one model, whichever workers grow it."""
 
     _plain = ensemble.RandomForestRegressor

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import threading
 from collections import UserList
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, Callable, NamedTuple
 
 import numpy
@@ -18,6 +18,8 @@ from .._forest.recipe import Recipe
 from .._forest.rows import THREADS, Array, Lots, Rows, power_of_two_above
 from .._forest.table import Tree as BinnedTree
 from .._forest.tries import further_entries, with_entries
+from .._model.trees import FIELDS
+from .._model.trees import Tree as PlainTree
 from .._run.threads import map_on_threads
 
 _KINDS = (DecisionTreeRegressor, DecisionTreeClassifier), (ExtraTreeRegressor, ExtraTreeClassifier)
@@ -74,30 +76,69 @@ def renumbered(tree: Any, numbers: Array, features: int) -> Any:
     return other
 
 
+class _Unmade(Sequence[Any]):
+    """Makes a tree whenever it is asked for, and keeps none."""
+
+    def __init__(self, grown: Sequence[Any], convert: Callable[[Any], Any]) -> None:
+        self._grown, self._convert = grown, convert
+
+    def __len__(self) -> int:
+        return len(self._grown)
+
+    def __getitem__(self, number: Any) -> Any:
+        return self._convert(self._grown[number])
+
+    def __iter__(self) -> Iterator[Any]:
+        return map(self._convert, self._grown)
+
+
 class LazyTrees(UserList[Any]):
     """A list that makes its trees when it is first used, since they take four times the room of those on bins."""
 
     @classmethod
-    def of(cls, grown: list[Any], convert: Callable[[Any], Any]) -> LazyTrees:
+    def of(cls, grown: Sequence[Any], convert: Callable[[Any], Any]) -> LazyTrees:
         trees = cls.__new__(cls)
-        vars(trees).update(_grown=grown, _convert=convert, _converting=threading.Lock())
+        vars(trees).update(_unmade=_Unmade(grown, convert), _converting=threading.Lock())
         return trees
 
     def __getattr__(self, name: str) -> Any:
         own = vars(self)
-        if name != "data" or "_grown" not in own:
+        if name != "data" or "_converting" not in own:
             raise AttributeError(name)
         with own["_converting"]:
             if "data" not in own:
-                own["data"] = map_on_threads("muster-forest", THREADS, own["_convert"], own["_grown"])
-                own["_grown"].clear()
+                own["data"] = map_on_threads("muster-forest", THREADS, own["_unmade"].__getitem__, range(len(self)))
+                del own["_unmade"]
         return own["data"]
+
+    def __len__(self) -> int:
+        return len(vars(self).get("_unmade") or self.data)
 
     def __copy__(self) -> Any:
         return list(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return list, (self.data,)
+
+
+def snapshot(trees: Sequence[Any]) -> Sequence[Any]:
+    """It equals a later one unless the list has changed. Lazy trees stay unmade."""
+    return getattr(trees, "_unmade", None) or list(trees)
+
+
+def as_plain(tree: Any) -> PlainTree:
+    state = tree.tree_.__getstate__()
+    return PlainTree(tree.random_state, state["max_depth"], state["nodes"], state["values"][:, 0])
+
+
+def from_plain(forest: Any, features: int, plain: PlainTree) -> Any:
+    """As a tree of that unfitted forest of scikit-learn's."""
+    parameters = {name: getattr(forest, name) for name in forest.estimator_params}
+    tree = type(forest.estimator)(**{**parameters, "random_state": plain.seed})
+    nodes = numpy.zeros(len(plain.values), NODE_DTYPE)
+    for name in FIELDS:
+        nodes[name] = plain.nodes[name]
+    return _filled(tree, features, plain.depth, nodes, plain.values)
 
 
 def from_bins(recipe: Recipe, binning: Binning, features: int, mean: Array, grown: BinnedTree) -> Any:
@@ -132,10 +173,15 @@ def stump(recipe: Recipe, seed: int, features: int, prediction: Array) -> Any:
 
 def _fitted(recipe: Recipe, seed: int, features: int, depth: int, nodes: Array, predictions: Array) -> Any:
     tree = _unfitted(recipe, seed)
-    tree.n_features_in_, tree.n_outputs_, tree.max_features_ = features, 1, recipe.max_features
-    if recipe.classes:
-        tree.n_classes_, tree.classes_ = recipe.classes, numpy.arange(recipe.classes)
-    tree.tree_ = Tree(features, numpy.array([recipe.classes or 1], numpy.intp), 1)
+    tree.max_features_ = recipe.max_features
+    return _filled(tree, features, depth, nodes, predictions)
+
+
+def _filled(tree: Any, features: int, depth: int, nodes: Array, predictions: Array) -> Any:
+    tree.n_features_in_, tree.n_outputs_, width = features, 1, predictions.shape[1]
+    if isinstance(tree, DecisionTreeClassifier):
+        tree.n_classes_, tree.classes_ = width, numpy.arange(width)
+    tree.tree_ = Tree(features, numpy.array([width], numpy.intp), 1)
     values = numpy.ascontiguousarray(predictions[:, None])
     tree.tree_.__setstate__({"max_depth": depth, "node_count": len(nodes), "nodes": nodes, "values": values})
     return tree

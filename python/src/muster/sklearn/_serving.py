@@ -1,0 +1,196 @@
+"""What an estimator does once it is fitted: predicting, scoring files, and being saved and loaded."""
+
+from __future__ import annotations
+
+import os
+import weakref
+from collections.abc import Sequence
+from functools import partial
+from numbers import Integral
+from typing import Any, Callable
+
+import joblib
+import numpy
+from scipy.sparse import issparse
+from sklearn.base import BaseEstimator, is_classifier
+from sklearn.utils.validation import check_is_fitted, validate_data
+
+from .._forest.rows import Array
+from .._model.forest import Batch, Forest, Outline
+from .._model.groves import leaves_of, means_of
+from .._run.run import Run
+from . import _trees
+
+#: Beside the features, the classes and the trees. JSON must be able to hold them.
+_SAVED = ("growth_", "oob_score_")
+
+#: Each estimator's forest, and the trees that it was made of. Predicting must not change an estimator.
+_forests: weakref.WeakKeyDictionary[Any, tuple[Any, Forest]] = weakref.WeakKeyDictionary()
+
+
+class ScoringFiles:
+    """It goes before scikit-learn's mixin, whose `score` it extends."""
+
+    def score(self: Any, X: Any, y: Any, sample_weight: Any = None) -> float:
+        """The accuracy, or a regressor's R². If `y` and `sample_weight` name columns, the run's workers read files."""
+        if not isinstance(y, str):
+            return float(super().score(X, y, sample_weight))  # type: ignore[misc]
+        from .._model.scores import score
+
+        return score(self._forest(), self._own_run(), self._threads(), X, y, sample_weight)
+
+
+class Serving(BaseEstimator):  # type: ignore[misc]
+    _batches: list[Batch]
+
+    def predict(self, X: Any) -> Any:
+        means = self._means(X)
+        return self.classes_.take(means.argmax(1)) if is_classifier(self) else means[:, 0]
+
+    def apply(self, X: Any) -> Any:
+        """For each row and tree, the number of the row's leaf in that tree's `tree_`."""
+        return self._walked(leaves_of, X)
+
+    def predict_to(self, source: Any, folder: str | os.PathLike[str], *, keep: Sequence[str] | None = None) -> int:
+        """Has the run's workers write a prediction for each row, as Parquet. Returns the number of rows.
+
+        Args:
+            source: The fsspec URL of a Parquet or CSV file, of a folder or of a glob, or a list of those.
+            folder: It must be new, empty, or hold earlier predictions, which are replaced.
+            keep: The source's columns to copy beside the predictions.
+        """
+        from .._model.outputs import predict_to
+
+        return predict_to(self._forest(), self._own_run(), self._threads(), source, folder, keep)
+
+    def save(self, url: str | os.PathLike[str]) -> None:
+        """Writes one file, which `muster.sklearn.load` reads. It replaces an earlier file only once it is whole."""
+        from .._model.saving import save
+
+        forest = self._forest()
+        parameters = {name: _as_json(name, value) for name, value in self.get_params(deep=False).items()}
+        del parameters["run"]
+        attributes = {name: getattr(self, name) for name in _SAVED if hasattr(self, name)}
+        save(url, forest, {"class": _own_class(self).__name__, "parameters": parameters, "attributes": attributes})
+
+    @property
+    def feature_importances_(self) -> Any:
+        """As scikit-learn's, but it keeps no tree."""
+        check_is_fitted(self, "estimators_")
+        each = [tree.feature_importances_ for tree in _trees.snapshot(self.estimators_) if tree.tree_.node_count > 1]
+        if not each:
+            return numpy.zeros(self.n_features_in_)
+        means = numpy.mean(each, axis=0)
+        return means / means.sum()
+
+    def _means(self, X: Any) -> Array:
+        return self._walked(means_of, X)
+
+    def _walked(self, walk: Callable[..., Array], X: Any) -> Array:
+        forest = self._forest()
+        features, batches = forest.outline.features, forest.outline.batches
+        if features is not None and (names := names_of(X)):
+            from ._frames import for_predicting
+
+            def matrix_for(batch: int) -> Array:
+                return for_predicting(X, names, features, batches[batch].categories)
+
+            return walk(forest.held_groves(), matrix_for, self._threads())
+        if isinstance(X, (str, os.PathLike)):
+            raise ValueError(f"predictions for the files of {os.fspath(X)} are written by predict_to(source, folder)")
+        if batches[0].categories:
+            raise ValueError(f"a model with categories needs a data frame with named columns, not {type(X).__name__}")
+        if issparse(X) and self.__sklearn_tags__().input_tags.sparse:  # Dense rows could be a million times as large.
+            plain = self.to_sklearn()
+            if walk is leaves_of:
+                return numpy.asarray(plain.apply(X))
+            return numpy.asarray(plain.predict_proba(X) if is_classifier(self) else plain.predict(X)[:, None])
+        X = validate_data(self, X, reset=False, dtype=numpy.float32, ensure_all_finite="allow-nan")
+        return walk(forest.held_groves(), lambda _: X, self._threads())
+
+    def _forest(self) -> Forest:
+        """It is made again if `estimators_` has been changed, as it is to try fewer trees."""
+        if "estimators_" not in vars(self):
+            check_is_fitted(self, "estimators_")
+        trees = _trees.snapshot(self.estimators_)
+        known, forest = _forests.get(self, (None, None))
+        names = getattr(self, "feature_names_in_", None)
+        features, classes = None if names is None else names.tolist(), getattr(self, "classes_", None)
+        outline = Outline(self.n_features_in_, features, classes, self._batches_of(len(trees)))
+        if forest is None or known != trees:
+            forest = Forest(outline, lambda number: _trees.as_plain(trees[number]))
+            _forests[self] = trees, forest
+        forest.outline = outline
+        return forest
+
+    def _batches_of(self, tree_count: int) -> list[Batch]:
+        first, *others = batches = self._batches
+        if not tree_count:
+            raise ValueError("estimators_ has no trees")
+        if not others or not first.categories:
+            return [first._replace(tree_count=tree_count)]
+        if tree_count != sum(batch.tree_count for batch in batches):
+            raise ValueError("estimators_ has been changed, so it is unknown which order of categories a tree follows")
+        return batches
+
+    def _own_run(self) -> Run | None:
+        if not isinstance(self.run, (Run, type(None))):
+            raise TypeError(f"run must be a muster.Run or None, not {self.run!r}")
+        return self.run
+
+    def _threads(self) -> int:
+        jobs = getattr(self, "n_jobs", None)
+        return 1 if jobs == 1 else int(joblib.effective_n_jobs(jobs))
+
+
+def loaded(url: str | os.PathLike[str], run: Run | None, classes: Sequence[Any]) -> Any:
+    from .._model.saving import Saved
+
+    saved = Saved(url)
+    own, outline = saved.estimator, saved.outline
+    kind = next((kind for kind in classes if kind.__name__ == own["class"]), None)
+    if kind is None or own["parameters"].keys() - kind().get_params().keys():
+        raise ValueError(f"{url}: it holds a {own['class']} of a later release of Muster")
+    model = kind(**{name: _from_json(value) for name, value in own["parameters"].items()}, run=run)
+    model._own_run()
+    vars(model).update({name: own["attributes"][name] for name in _SAVED if name in own["attributes"]})
+    model.n_features_in_, model._batches = outline.feature_count, list(outline.batches)
+    model._categories = outline.batches[0].categories
+    if outline.features is not None:
+        model.feature_names_in_ = numpy.array(outline.features, object)
+    if outline.classes is not None:
+        model.classes_, model.n_classes_ = outline.classes, len(outline.classes)
+    convert = partial(_trees.from_plain, model._unfitted(), outline.feature_count)
+    model.estimators_ = _trees.LazyTrees.of(range(outline.tree_count), lambda k: convert(saved.tree(k)))
+    return model
+
+
+def names_of(X: Any) -> list[str]:
+    """Of a frame's columns, if they all have one. Arrow's tables have `column_names`, and others `columns`."""
+    names = list(getattr(X, "column_names" if hasattr(type(X), "column_names") else "columns", ()))
+    return names if all(isinstance(name, str) for name in names) else []
+
+
+def _own_class(model: Any) -> type:
+    """A user's subclass is saved as the class that it extends."""
+    return next(kind for kind in type(model).__mro__ if kind.__module__.startswith(f"{__package__}."))
+
+
+def _as_json(name: str, value: Any) -> Any:
+    """A generator of random numbers and a function cannot be saved, and only matter to a fit."""
+    from .._model.saving import array_as_json
+
+    if isinstance(value, dict):
+        return {"keys": [array_as_json(numpy.array([key])) for key in value], "values": list(value.values())}
+    if name == "random_state" and not isinstance(value, Integral):
+        return None
+    return True if callable(value) else value
+
+
+def _from_json(value: Any) -> Any:
+    from .._model.saving import array_from_json
+
+    if not isinstance(value, dict):
+        return value
+    keys = (array_from_json(key)[0] for key in value["keys"])
+    return dict(zip((key if key.dtype.kind in "mM" else key.item() for key in keys), value["values"]))

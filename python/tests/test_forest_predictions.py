@@ -1,0 +1,76 @@
+import copy
+import pickle
+
+import numpy
+import pytest
+from fitted_models import classifier, regressor, sales
+from numpy.testing import assert_array_equal
+
+from muster._model import forest
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor
+
+
+def rows(count, seed):
+    random = numpy.random.default_rng(seed)
+    X = random.normal(size=(count, 6)).astype(numpy.float32) * [1, 1e-40, 1e30, 1, 1, 1]
+    X[:, 3] = X[:, 3].round()
+    y = X[:, 0] + X[:, 1] * 1e40 + X[:, 2] / 1e30 + X[:, 3]
+    X[:, 3 + (seed == 0) :][random.random((count, 3 - (seed == 0))) < 0.3] = numpy.nan  # Training saw fewer gaps.
+    return X.astype(numpy.float32), y
+
+
+@pytest.mark.parametrize("growth", ["trees", "levels"])
+@pytest.mark.parametrize("classes", [0, 1, 2, 7])
+def test_predictions_and_leaves_are_scikit_learns_bit_for_bit(growth, classes, monkeypatch):
+    monkeypatch.setattr(forest, "MOST_GROVE_BYTES", 50_000)
+    (X, y), method = rows(1500, 0), "predict_proba" if classes else "predict"
+    kind = RandomForestClassifier if classes else RandomForestRegressor
+    model = kind(9, growth=growth, random_state=0).fit(X, y.argsort().argsort() * classes // len(y) if classes else y)
+    plain, new = model.to_sklearn(), rows(20_000, 1)[0]
+    for tree in plain.estimators_:  # Cells on either side of each threshold.
+        splits = numpy.flatnonzero((tree.tree_.feature >= 0) & numpy.isfinite(tree.tree_.threshold))
+        near = tree.tree_.threshold[splits].astype(numpy.float32)
+        for cells in near, numpy.nextafter(near, numpy.float32("inf")), numpy.nextafter(near, -numpy.float32("inf")):
+            new[
+                numpy.random.default_rng(len(cells)).integers(len(new), size=len(cells)), tree.tree_.feature[splits]
+            ] = cells
+    for model.n_jobs in None, 3:
+        for given in new, numpy.asfortranarray(new), new[::-2], new[:1], new[:5].tolist():
+            for name in {method, "predict", "apply"}:
+                assert_array_equal(getattr(model, name)(given), getattr(plain, name)(given), strict=True)
+
+
+@pytest.mark.parametrize("model", [classifier, regressor])
+def test_a_frame_with_categories_gets_the_plain_pipelines_answers(model):
+    model, new = model(), sales(3000, 5)
+    plain = model.to_sklearn()
+    assert_array_equal(model.predict(new), plain.predict(new))
+    assert_array_equal(model.apply(new), plain[-1].apply(plain[0].transform(new)))
+    assert_array_equal(model.feature_importances_, plain[-1].feature_importances_)
+
+
+def test_predictions_follow_a_change_of_the_trees():
+    model, new = pickle.loads(pickle.dumps(regressor())), sales(100, 5)
+    before = model.predict(new)
+    del model.estimators_[3:]
+    assert_array_equal(model.predict(new), model.to_sklearn().predict(new))
+    assert (model.predict(new) != before).any()
+    assert (model.fit(new, -new.amount, features=["price"]).predict(new) != before).all()
+
+
+def test_lazy_trees_stay_unmade():
+    X, y = rows(200, 0)
+    model = RandomForestRegressor(3, growth="levels").fit(X, y)
+    assert len(model.predict(X)) == len(model.apply(X)) == 200
+    assert len(model.feature_importances_) == 6
+    assert "data" not in vars(model.estimators_)
+
+
+def test_bad_rows_are_refused():
+    X, y = rows(200, 0)
+    model = RandomForestRegressor(3).fit(X, y)
+    for bad, words in (X[:, :5], "expecting 6 features"), (X + numpy.inf, "infinity"), ("lake", "predict_to"):
+        with pytest.raises(ValueError, match=words):
+            model.predict(bad)
+    with pytest.raises(ValueError, match="needs a data frame"):
+        copy.copy(classifier()).predict(X[:, :3])
