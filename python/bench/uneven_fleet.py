@@ -99,6 +99,7 @@ def fit(options: argparse.Namespace, folder: Path) -> dict[str, object]:
     log, fleet, start = logging.getLogger("muster"), Fleet(options), time.monotonic()
     log.setLevel(logging.DEBUG)
     log.addHandler(phases := Phases())
+    phases.addFilter(lambda said: said.getMessage()[0].islower())  # Not the run's reports.
     settings = {"storage": str(folder / "storage"), "worker_memory": options.memory << 20, "launch": fleet.launch}
     cluster = ",".join(f"127.0.0.1:{options.port + node}" for node in range(_NODES))
     model = RandomForestClassifier(options.trees, max_depth=options.depth, min_samples_leaf=options.leaf)

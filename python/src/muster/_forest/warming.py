@@ -40,12 +40,15 @@ def load_survey_loops() -> None:
 
 
 def _load_teams_loops(binning: Binning) -> None:
-    from .loops import histograms
+    from .loops import histograms, sweeps
 
     share, rule, none = binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE)), binning.rule, numpy.zeros(0, numpy.int64)
     layout, found = (none, none.reshape(0, 4)), none.reshape(0, histograms.SUMS)
-    cells, drawn = (share.bins, share.classes, share.amounts), (none, none, share.lots.copies)
-    histograms.add_rows(cells, drawn, none, layout, rule, none)
+    cells, places, room = share.bins[:0].ravel(), none.astype(numpy.int32), sweeps.Room.of(1, 1)
+    outline = places.reshape(0, 4), none, binning.columns
+    sweeps.add_rows((cells, cells, share.classes, share.amounts), outline, layout, rule, room, none)
+    sweeps.find_places(cells, cells, outline, room, places, none)
+    sweeps.deal_rows((share.bins,) * 4, places, none, share.bins)
     histograms.find_splits(none, layout, (none, binning.middles), rule, (none, none), found, found.view(numpy.float64))
     histograms.choose_entries(none, 0, 0, none)
     histograms.is_open(numpy.zeros(rule.channels, numpy.int64), 0, rule)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy
 
 from .._forest.binning import Binned, Binning
+from .._forest.loops import sweeps
 from .._forest.loops.layout import LEFT_CHILD, Array
 from .._forest.rows import Lots
 from .._forest.shelf import Parcel, SharedShelf
@@ -17,7 +18,6 @@ from .._run.threads import map_on_threads
 from .plan import record_of
 from .tops import Outline, Root, Top
 
-_ROWS_AT_ONCE = 2048
 _READS_AT_ONCE = 8
 
 
@@ -47,22 +47,17 @@ def move_all(shelf: SharedShelf, binning: Binning, outlines: Sequence[Outline], 
 
 def move(shelf: SharedShelf, binning: Binning, outline: Outline, share: Binned) -> Moved:
     """The outline's places are the subtrees' numbers."""
-    count, draws = int(outline.places.max()) + 1, outline.draws_in(binning, share)
-    subtree_of = (outline.places % (count + 1)).astype(numpy.min_scalar_type(count))  # Small numbers sort quickest.
-    drawn = [(rows, subtree_of[nodes]) for rows, nodes in outline.descend(binning, share, draws)]
-    rows, subtrees = map(numpy.concatenate, zip(*drawn))
-    firsts = numpy.append(0, numpy.bincount(subtrees, minlength=count)[:count].cumsum())
+    (draws, terms, room), record = outline.sweep_of(binning, share), record_of(binning)
+    subtrees, counts = numpy.full(len(draws), -1, numpy.int32), numpy.zeros(outline.places.max() + 1, numpy.int64)
+    sweeps.find_places(share.bins.ravel(), draws, terms, room, subtrees, counts)
+    firsts = numpy.append(0, counts.cumsum())
     if not firsts[-1]:
         return Moved(None, firsts)
-    rows = rows[subtrees.argsort(kind="stable")[: firsts[-1]]]
-    records = numpy.empty(len(rows), record_of(binning))
-    for first in range(0, len(rows), _ROWS_AT_ONCE):
-        own, some = records[first : first + _ROWS_AT_ONCE], rows[first : first + _ROWS_AT_ONCE]
-        own["bins"], own["amounts"] = share.bins.take(some, 0), share.amounts.take(some, 0)
-        own["draws"] = draws[some]
-        if binning.rule.classes:
-            own["class"][:, 0] = share.classes[some]
-    return Moved(shelf.write(records.view(numpy.uint8).data), firsts)
+    fields = share.bins, draws, share.classes.astype(record["class"].base), share.amounts
+    in_bytes = [field.ravel().view(numpy.uint8).reshape(len(draws), field.nbytes // len(draws)) for field in fields]
+    records = numpy.empty((firsts[-1], record.itemsize), numpy.uint8)
+    sweeps.deal_rows(tuple(in_bytes), subtrees, firsts.copy(), records)
+    return Moved(shelf.write(records.ravel().data), firsts)
 
 
 def packs_of(tree: int, top: Top, by_share: Sequence[Moved], most_rows: int) -> list[Pack]:

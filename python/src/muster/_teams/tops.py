@@ -3,22 +3,19 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy
 
 from .._forest.binning import Binned, Binning
-from .._forest.loops import histograms
-from .._forest.loops.cells import find_leaves
+from .._forest.loops import histograms, sweeps
 from .._forest.loops.histograms import MERIT, ROWS, SUMS
 from .._forest.loops.layout import FEATURE, GAP, LEFT_CHILD, Array
 from .plan import Plan, record_of
 
 #: Of one share's histograms in one round: 8 MiB, which the smallest nodes take.
 SUMS_OF_A_ROUND = 1 << 20
-#: Their cache lines are still there when they are counted.
-_ROWS_AT_ONCE = 4096
 
 
 class Root(NamedTuple):
@@ -34,18 +31,13 @@ class Outline(NamedTuple):
 
     seed: int
     splits: Array
-    #: By node: its place among those that are wanted, or else -1.
+    #: By node: its place among those that are wanted, or whether it is above any.
     places: Array
 
-    def draws_in(self, binning: Binning, share: Binned) -> Array:
-        return share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
-
-    def descend(self, binning: Binning, share: Binned, draws: Array) -> Iterator[tuple[Array, Array]]:
-        """For some drawn rows at a time: their numbers, and the nodes that they reach."""
-        for start in range(0, len(draws), _ROWS_AT_ONCE):
-            rows = numpy.flatnonzero(draws[start : start + _ROWS_AT_ONCE] > 0) + start
-            find_leaves(share.bins, rows, binning.columns, self.splits, nodes := numpy.zeros_like(rows))
-            yield rows, nodes
+    def sweep_of(self, binning: Binning, share: Binned) -> tuple[Array, tuple[Array, Array, Array], sweeps.Room]:
+        """The share's draws, and what else the loops need."""
+        draws = share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
+        return draws, (self.splits, self.places, binning.columns), sweeps.Room.of(binning.row_bytes, len(self.splits))
 
 
 class Top:
@@ -58,9 +50,11 @@ class Top:
         self.subtrees: list[Root] = []
 
     def outline(self, places: dict[int, int]) -> Outline:
-        by_node = numpy.full(len(self.splits), -1)
-        by_node[list(places)] = list(places.values())
-        return Outline(self.seed, numpy.array(self.splits, numpy.int32), by_node)
+        by_node = [places.get(node, -1) for node in range(len(self.splits))]
+        for node in reversed(range(len(by_node))):
+            if (left := self.splits[node][LEFT_CHILD]) >= 0 and by_node[left : left + 2] != [-1, -1]:
+                by_node[node] = sweeps.ABOVE
+        return Outline(self.seed, numpy.array(self.splits, numpy.int32), numpy.array(by_node))
 
 
 class _Open:
@@ -107,11 +101,10 @@ class Census(NamedTuple):
 
     def sums_in(self, binning: Binning, share: Binned) -> Array:
         sums = numpy.zeros(self.size, numpy.int64)
-        cells, layout = (share.bins, share.classes, share.amounts), (self.firsts, self.blocks)
-        for outline in self.outlines:
-            draws = outline.draws_in(binning, share)
-            for rows, nodes in outline.descend(binning, share, draws):
-                histograms.add_rows(cells, (rows, nodes, draws), outline.places, layout, binning.rule, sums)
+        for own in self.outlines:
+            draws, outline, room = own.sweep_of(binning, share)
+            rows = share.bins.ravel(), draws, share.classes, share.amounts
+            sweeps.add_rows(rows, outline, (self.firsts, self.blocks), binning.rule, room, sums)
         return sums
 
 
@@ -146,6 +139,9 @@ class Tops:
     def decide(self, own: Pass, totals: Array) -> Array:
         """For each node: its best split, its number of rows, the merit's bits, its left sums, and its own."""
         rule = self._binning.rule
+        if rule.counts_draws and not self._binning.amount_count:
+            by_bin = totals[: -len(own.nodes)].reshape(-1, rule.channels)
+            by_bin[:, -1] = by_bin[:, :-1].sum(axis=1)
         found = numpy.full((len(own.nodes), SUMS + 2 * rule.channels), -1, numpy.int64)
         filled = numpy.empty(self._binning.gaps.max() + 2, numpy.int64)
         room = filled, numpy.empty(rule.classes or 1 + rule.sum_digits, numpy.int64)

@@ -6,46 +6,12 @@ histogram of one column: its column, offset in a row, bin of gaps, and first sum
 
 from __future__ import annotations
 
-from numba import uint64
-
-from .cells import bin_in
 from .compiling import compiled
 from .layout import FEATURE, GAPS_GO_LEFT, LAST_LEFT_BIN, Array, Rule
 from .nodes import NO_MERIT, best_cut, child_key, drawn_cut, may_split, shuffle, unshuffle
 
 #: A decision begins as a split does. These follow, and then the left child's sums and the node's own.
 ROWS, MERIT, SUMS = range(3, 6)
-
-
-@compiled
-def add_rows(
-    share: tuple[Array, Array, Array],
-    drawn: tuple[Array, Array, Array],
-    places: Array,
-    layout: tuple[Array, Array],
-    rule: Rule,
-    out: Array,
-) -> None:
-    """`drawn` has some rows, their nodes, and all rows' draws. `places` are the nodes' in the pass, or negative."""
-    (bins, classes, amounts), (rows, nodes, all_draws), (firsts, blocks) = share, drawn, layout
-    parts = amounts.shape[1]
-    channels = (rule.classes or parts) + rule.counts_draws
-    for index in range(uint64(len(rows))):
-        row, place = uint64(rows[index]), places[uint64(nodes[index])]
-        if place < 0:
-            continue
-        own, draws, first, end = bins[row], all_draws[row], uint64(firsts[place]), uint64(firsts[place + 1])
-        out[place - len(firsts) + 1] += 1
-        weight = (amounts[row, 0] if parts else 1) * draws
-        channel = classes[row] if rule.classes else 0
-        for block in range(first, end):
-            at = blocks[block, 3] + bin_in(own, blocks[block, 1], blocks[block, 2]) * channels
-            out[uint64(at + channel)] += weight
-            if parts > 1:
-                for part in range(1, parts):
-                    out[uint64(at + part)] += amounts[row, uint64(part)] * draws
-            if rule.counts_draws:
-                out[uint64(at + channels - 1)] += draws
 
 
 @compiled

@@ -1,0 +1,160 @@
+"""The loops that send a share's drawn rows down a tree's top, a tile at a time, so each row leaves memory only once.
+
+An `outline` has the top's splits, each node's place among those that are wanted, and the table's columns with their
+offsets in a row and bins of gaps. A place is ABOVE for a node that leads to a wanted one, and otherwise negative.
+"""
+
+from __future__ import annotations
+
+from typing import Any, NamedTuple
+
+import numpy
+from numba import int64, uint64
+
+from .compiling import compiled, inlined
+from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array, Rule
+
+ABOVE = -2
+#: A tile stays in the second cache, and the rows that are counted together in the first.
+_TILE_BYTES, _FEWEST_TILE_ROWS, _COUNTED_AT_ONCE = 128 << 10, 256, 192
+
+
+class Room(NamedTuple):
+    #: A tile's drawn rows, node after node.
+    rows: Array
+    spare_rows: Array
+    #: The nodes that a tile's rows have reached, each with its first row there and the end.
+    spans: Array
+    #: For the rows that are counted together: where their bins begin, their channels, and what they add.
+    starts: Array
+    channels: Array
+    addends: Array
+
+    @staticmethod
+    def of(row_bytes: int, nodes: int) -> Room:
+        tile = max(_FEWEST_TILE_ROWS, _TILE_BYTES // max(row_bytes, 32))
+        rows, counted = numpy.empty((2, tile + 1), numpy.int64), numpy.empty((3, _COUNTED_AT_ONCE), numpy.int64)
+        return Room(rows[0], rows[1], numpy.empty((nodes, 3), numpy.int64), *counted)
+
+
+@inlined
+def _bin_at(cells: Array, at: int, is_wide: bool) -> Any:
+    return int64(cells[uint64(at)]) | int64(cells[uint64(at + 1)]) << 8 if is_wide else int64(cells[uint64(at)])
+
+
+@inlined
+def _part(cells: Array, width: int, rows: Array, spare: Array, split: Array, column: Array, is_wide: bool) -> int:
+    """Moves the left child's rows first, and counts them. Nothing branches."""
+    offset, last_left, gap_on_left = column[0], split[LAST_LEFT_BIN], column[1] if split[GAPS_GO_LEFT] else -1
+    lefts = rights = 0
+    for index in range(uint64(len(rows))):
+        row = rows[index]
+        own = _bin_at(cells, row * width + offset, is_wide)
+        goes_right = int64((own > last_left) & (own != gap_on_left))
+        rows[uint64(lefts)] = spare[uint64(rights)] = row
+        lefts, rights = lefts + 1 - goes_right, rights + goes_right
+    for index in range(rights):
+        rows[uint64(lefts + index)] = spare[uint64(index)]
+    return lefts
+
+
+@inlined
+def _descend(cells: Array, width: int, draws: Array, tile: int, outline: tuple[Array, Array, Array], room: Room) -> int:
+    """Says how many spans the tile that begins at that row has."""
+    (splits, places, columns), spans, count = outline, room.spans, 0
+    for row in range(tile, min(tile + len(room.rows) - 1, len(draws))):
+        room.rows[uint64(count)] = row
+        count += draws[uint64(row)] > 0
+    spans[0, 0], spans[0, 1], spans[0, 2] = 0, 0, count
+    done, born = 0, 1
+    while done < born:
+        node, first, end = spans[done, 0], spans[done, 1], spans[done, 2]
+        done += 1
+        if places[node] == ABOVE and first < end:
+            split, rows = splits[node], room.rows[first:end]
+            column = columns[split[FEATURE]]
+            if column[1] > GAP:
+                middle = first + _part(cells, width, rows, room.spare_rows, split, column, True)
+            else:
+                middle = first + _part(cells, width, rows, room.spare_rows, split, column, False)
+            spans[born, 0], spans[born, 1], spans[born, 2] = split[LEFT_CHILD], first, middle
+            spans[born + 1, 0], spans[born + 1, 1], spans[born + 1, 2] = split[LEFT_CHILD] + 1, middle, end
+            born += 2
+    return born
+
+
+@inlined
+def _add(cells: Array, blocks: Array, channels: int, room: Room, count: int, out: Array) -> None:
+    starts, own_channels, addends = room.starts, room.channels, room.addends
+    for block in range(len(blocks)):
+        offset, sums = blocks[block, 1], out[blocks[block, 3] :]
+        if blocks[block, 2] > GAP:
+            for k in range(uint64(count)):
+                sums[uint64(_bin_at(cells, starts[k] + offset, True) * channels + own_channels[k])] += addends[k]
+        else:
+            for k in range(uint64(count)):
+                sums[uint64(_bin_at(cells, starts[k] + offset, False) * channels + own_channels[k])] += addends[k]
+
+
+@compiled
+def add_rows(
+    share: tuple[Array, Array, Array, Array],
+    outline: tuple[Array, Array, Array],
+    layout: tuple[Array, Array],
+    rule: Rule,
+    room: Room,
+    out: Array,
+) -> None:
+    """To a pass's histograms. `share` has the rows' bins in a line, and their draws, classes and amounts.
+
+    If rows have no amounts, the channel of draws is left empty, since it is the sum of the others.
+    """
+    (cells, draws, classes, amounts), (firsts, blocks) = share, layout
+    parts, width = amounts.shape[1], len(cells) // max(1, len(draws))
+    channels = (rule.classes or parts) + rule.counts_draws
+    for tile in range(0, len(draws), len(room.rows) - 1):
+        for span in range(_descend(cells, width, draws, tile, outline, room)):
+            place, end = outline[1][room.spans[span, 0]], room.spans[span, 2]
+            for first in range(room.spans[span, 1], end if place >= 0 else 0, _COUNTED_AT_ONCE):
+                rows = room.rows[first : min(first + _COUNTED_AT_ONCE, end)]
+                out[place - len(firsts) + 1] += len(rows)
+                for part in range(parts + rule.counts_draws if parts else 1):
+                    for k in range(uint64(len(rows))):
+                        row = uint64(rows[k])
+                        room.starts[k] = rows[k] * width
+                        room.addends[k] = draws[row] * (amounts[row, part] if part < parts else 1)
+                        if rule.classes:
+                            room.channels[k] = channels - 1 if part else classes[row]
+                        else:
+                            room.channels[k] = part
+                    _add(cells, blocks[firsts[place] : firsts[place + 1]], channels, room, len(rows), out)
+
+
+@compiled
+def find_places(
+    cells: Array, draws: Array, outline: tuple[Array, Array, Array], room: Room, found: Array, counts: Array
+) -> None:
+    """Of the drawn rows that reach a wanted node. It also counts each place's."""
+    width = len(cells) // max(1, len(draws))
+    for tile in range(0, len(draws), len(room.rows) - 1):
+        for span in range(_descend(cells, width, draws, tile, outline, room)):
+            place, first, end = outline[1][room.spans[span, 0]], room.spans[span, 1], room.spans[span, 2]
+            if place >= 0:
+                counts[place] += end - first
+                for index in range(uint64(first), uint64(end)):
+                    found[uint64(room.rows[index])] = place
+
+
+@compiled
+def deal_rows(fields: tuple[Array, ...], places: Array, ends: Array, out: Array) -> None:
+    """Appends each row that has a place to that place's. Its fields are bytes by row, and come one after the other."""
+    for row in range(uint64(len(places))):
+        place = places[row]
+        if place >= 0:
+            record, at = out[uint64(ends[uint64(place)])], uint64(0)
+            ends[uint64(place)] += 1
+            for field in fields:
+                own = field[row]
+                for byte in range(uint64(len(own))):
+                    record[at + byte] = own[byte]
+                at += uint64(len(own))
