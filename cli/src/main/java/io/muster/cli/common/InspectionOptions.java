@@ -6,12 +6,16 @@ import io.muster.server.monitor.Inspector;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What the commands that look inside the groups share. */
 public final class InspectionOptions {
+    /** Control characters, and those that change the direction of the text that follows. */
+    static final Pattern STEERS_TERMINAL = Pattern.compile("[\\p{Cc}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
+
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
@@ -41,7 +45,7 @@ public final class InspectionOptions {
     /** One line, in which users' names can neither break a column nor steer the terminal. */
     public static String columns(Object... cells) {
         return Arrays.stream(cells)
-                .map(cell -> cell.toString().replaceAll("\\p{Cc}", "?"))
+                .map(cell -> STEERS_TERMINAL.matcher(cell.toString()).replaceAll("?"))
                 .collect(Collectors.joining("\t"));
     }
 }

@@ -16,8 +16,10 @@ public final class Json {
         return MAPPER.readValue(file.toFile(), type);
     }
 
-    /** The value on one line. */
+    /** The value on one line. JSON itself escapes only some of the characters that can steer a terminal. */
     public static String line(@Nullable Object value) {
-        return JsonText.line(value);
+        return InspectionOptions.STEERS_TERMINAL
+                .matcher(JsonText.line(value))
+                .replaceAll(found -> "\\\\u%04X".formatted((int) found.group().charAt(0)));
     }
 }
