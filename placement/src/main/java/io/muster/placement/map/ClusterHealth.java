@@ -226,7 +226,7 @@ public final class ClusterHealth {
         if (others < map.replicas()) {
             return "only " + others + " other active nodes answer, and " + map.replicas() + " replicas need one each"
                     + (map.replicas() == ClusterMap.MOST_REPLICAS
-                            ? ". To shrink further, run `muster replicas 3` first"
+                            ? adviceToReplaceOr(". To shrink further, run `muster replicas 3` first")
                             : "");
         }
         return stuckGroups().stream()
@@ -238,9 +238,7 @@ public final class ClusterHealth {
 
     /** Why groups cannot be given so many replicas now, or null if they can. Moves that are left do not matter. */
     public @Nullable String whyUnsafeToHave(int replicas) {
-        long answering = map.activeMembers().stream()
-                .filter(member -> answers.containsKey(member.id()))
-                .count();
+        long answering = countAnswering();
         if (answering < replicas) {
             return "only " + answering + " active nodes answer, and " + replicas + " replicas need one each";
         }
@@ -251,10 +249,24 @@ public final class ClusterHealth {
             if (primaryOf(group) < 0 || isRestoring(group)) {
                 return nameOf(group) + " cannot serve";
             } else if (replicas < map.replicas() && !unready.isEmpty()) {
-                return nameOf(group) + " is on " + diagnosis.addresses(unready) + ", which is down or catching up";
+                return nameOf(group) + " is on " + diagnosis.addresses(unready) + ", which is down or catching up"
+                        + adviceToReplaceOr("");
             }
         }
         return null;
+    }
+
+    /** With fewer nodes than replicas nothing is rebuilt, so waiting does not help. */
+    private String adviceToReplaceOr(String otherwise) {
+        return countAnswering() < map.replicas()
+                ? ". Start the nodes that are down, or add new ones in their place"
+                : otherwise;
+    }
+
+    private long countAnswering() {
+        return map.activeMembers().stream()
+                .filter(member -> answers.containsKey(member.id()))
+                .count();
     }
 
     /** The size of one copy of a group of the map, with any that have just been split off it. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.placement.FakeCluster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,27 @@ class ClusterHealthTest {
         assertThat(health.nodes()).hasSize(3).allMatch(node -> node.replicas() == 12 && node.primaries() == 4);
         assertThat(health.whyUnsafeToStop(1)).isNull();
         assertThat(health.whyUnsafeToDrain(1)).contains("only 2 other");
+    }
+
+    @Test
+    void fiveReplicasOnFiveNodesNeedANewNodeForADeadOne() {
+        ClusterMap growing = Layouts.founded(5, 0).withReplicas(5);
+        Map<Integer, List<ReplicaReport>> answers = new HashMap<>();
+        IntStream.range(0, 5)
+                .forEach(node -> answers.put(
+                        node,
+                        growing.groups().stream()
+                                .filter(group -> group.target().contains(node))
+                                .map(group -> report(group, Collections.min(group.target()), List.of(), false))
+                                .toList()));
+        assertThat(ClusterHealth.of(growing, answers).whyUnsafeToDrain(4)).endsWith("run `muster replicas 3` first");
+
+        answers.remove(4);
+        ClusterHealth health = ClusterHealth.of(growing, answers);
+
+        assertThat(List.of(health.whyUnsafeToDrain(4), health.whyUnsafeToHave(3)))
+                .allSatisfy(refusal ->
+                        assertThat(refusal).endsWith("Start the nodes that are down, or add new ones in their place"));
     }
 
     @Test
