@@ -40,6 +40,22 @@ simply waits again.
 Pieces overwrite, so a second attempt needs no wipe. No group opens until all are loaded, so one that is open proves the
 data whole, and a rerun then only opens the rest. That proof is why a cluster can be restored into only once.
 
+## One namespace
+
+A whole restore closes every group, which a cluster that serves others cannot do.
+
+| Option | Outcome |
+|---|---|
+| Read the objects in the command, and write them back by ordinary calls | Rejected on paper. No call sets a lease, a barrier's round, a task's staged writes or a named worker's results, so reruns would count twice. |
+| Load into an open namespace that nobody knows of yet | Rejected on paper. A set of tasks would ring its timer, and commit writes that had yet to be loaded into other groups. |
+| Seal it under its final name | Rejected on paper. Between its creation and the last seal, a driver could find it empty. |
+| **Seal it under a provisional name, load, open, and rename** | Built. A drop's seal already stops calls and timers, and the gate already numbers batches and fences late ones. |
+
+The group puts every piece into the sealed generation, whichever the piece names, and takes nothing from a header but its numbers. A whole restore would also take the header's
+dropped generations, which here would drop other people's runs.
+
+Reading the relays found one trap: they remember a generation's name for tenants, and would have refused the owner for good. They now skip provisional names.
+
 ## Pipes
 
 | Option | Outcome |

@@ -2,21 +2,34 @@ package io.muster.state;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.state.api.GroupState;
+import io.muster.state.snapshot.NamespaceSieve;
 import io.muster.state.snapshot.Unpacker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** What a restore of some states would send. */
 public final class Pieces {
     private Pieces() {}
 
     public static List<byte[]> of(GroupState... states) {
+        return sieved(all -> all, states);
+    }
+
+    public static byte[] ofNamespace(long generation, GroupState... states) {
+        ByteWriter batch = new ByteWriter();
+        sieved(sink -> new NamespaceSieve(generation, sink), states).forEach(batch::raw);
+        return batch.toArray();
+    }
+
+    private static List<byte[]> sieved(UnaryOperator<Unpacker.Sink> sieve, GroupState... states) {
         List<byte[]> pieces = new ArrayList<>();
         List<Unpacker> unpackers = new ArrayList<>();
         Unpacker.Numbers numbers = new Unpacker.Numbers();
         for (GroupState state : states) {
-            unpackers.add(new Unpacker((_, _, piece) -> pieces.add(piece.toArray()), new ListSpill(), numbers));
+            unpackers.add(
+                    new Unpacker(sieve.apply((_, _, piece) -> pieces.add(piece.toArray())), new ListSpill(), numbers));
             Replica.drain(state.freeze()).forEach(unpackers.getLast()::add);
         }
         Unpacker.finish(unpackers);

@@ -1,13 +1,18 @@
 package io.muster.cli.backup;
 
+import io.muster.cli.common.CommandFailure;
 import io.muster.protocol.ByteWriter;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.snapshot.Unpacker;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 
 /** Sends pieces to the groups that own their slots, in numbered batches. Each group has one batch under way. */
 final class Loading implements Unpacker.Sink {
@@ -30,6 +35,30 @@ final class Loading implements Unpacker.Sink {
         this.ranges = ranges;
         this.attempt = attempt;
         groups.forEach(group -> lanes.put(group.start(), new Lane(group.start(), group.end())));
+    }
+
+    /** Above every earlier attempt, and unlike one that another command is making now. */
+    static long nextAttempt(List<Ranges.Answer> groups) {
+        return groups.stream().mapToLong(group -> group.number("attempt")).max().orElse(0)
+                + ThreadLocalRandom.current().nextLong(1, 1L << 40);
+    }
+
+    /** Returns once every piece that the sieve passes on is committed. */
+    void load(BackupPlace place, BackupFile.Summary backup, UnaryOperator<Unpacker.Sink> sieve) throws IOException {
+        try (SpillFile spill = new SpillFile()) {
+            Unpacker.Sink sink = sieve.apply(this);
+            Map<Integer, Unpacker> unpackers = new TreeMap<>();
+            Unpacker.Numbers numbers = new Unpacker.Numbers();
+            BackupFile.Summary read = BackupFile.read(
+                    place.file,
+                    place.toString(),
+                    group -> unpackers.computeIfAbsent(group, _ -> new Unpacker(sink, spill, numbers))::add);
+            if (!read.equals(backup)) {
+                throw CommandFailure.refused(place + " changed while it was read: restore into a new cluster");
+            }
+            Unpacker.finish(unpackers.values());
+            flush();
+        }
     }
 
     @Override

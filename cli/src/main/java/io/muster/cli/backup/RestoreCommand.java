@@ -9,44 +9,65 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Versions;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
-import io.muster.state.snapshot.Unpacker;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Closes every group, loads them all, and only then opens any: so a group that serves proves the restore whole. */
 @Command(
         name = "restore",
-        description = "Loads a backup into a new, empty cluster of any size. If it is interrupted, run it again.")
+        description = "Loads a backup into a new, empty cluster of any size, or one namespace into a running cluster."
+                + " If it is interrupted, run it again.")
 public final class RestoreCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FILE",
             description = "From `muster backup` or `muster salvage`. With -, it comes from standard input.")
     private String given = "";
 
+    @Option(names = "--namespace", paramLabel = "NS", description = "Restores only this namespace, with a new token.")
+    private @Nullable String namespace;
+
+    @Option(names = "--as", paramLabel = "NAME", description = "Gives that namespace another name.")
+    private @Nullable String newName;
+
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
     @Override
     public Integer call() throws IOException {
+        if (namespace == null && newName != null) {
+            throw CommandFailure.wrongUsage("--as needs --namespace");
+        }
         try (BackupPlace place = BackupPlace.toRead(given)) {
-            restore(place);
+            if (namespace == null) {
+                restore(place);
+            } else {
+                restoreOne(new NamespaceRestore(place, namespace), Objects.requireNonNullElse(newName, namespace));
+            }
         }
         return 0;
+    }
+
+    private void restoreOne(NamespaceRestore restore, String name) throws IOException {
+        try (Muster muster = cluster.client().connect()) {
+            requireVersion(muster, Versions.CURRENT, "restoring one namespace");
+            String token = restore.into(muster, name).token();
+            System.err.println("Restored " + restore.objects() + " objects. The namespace has a new token:");
+            System.out.println(token);
+        }
     }
 
     private void restore(BackupPlace place) throws IOException {
         BackupFile.Summary backup = BackupFile.check(place.file, place.toString());
         try (Muster muster = cluster.client().connect()) {
-            requireVersion(muster, place, backup);
+            requireVersion(muster, backup.format(), place.toString());
             Ranges ranges = new Ranges(muster);
             List<Ranges.Answer> groups = ranges.read(0, Slots.DIRECTORY + 1, "restore-status");
             requireFit(groups, backup);
@@ -59,15 +80,16 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.println("Restored " + backup.objects() + " objects.");
     }
 
-    private static void requireVersion(Muster muster, BackupPlace place, BackupFile.Summary backup) {
+    private static void requireVersion(Muster muster, int version, String what) {
         byte[] map = (byte[]) Objects.requireNonNull(muster.read(Operation.NODE_TYPE, "self", "map"));
-        if (backup.format() > ClusterMap.decode(map).clusterVersion()) {
-            throw CommandFailure.refused(Versions.needsRaise(place.toString()));
+        if (version > ClusterMap.decode(map).clusterVersion()) {
+            throw CommandFailure.refused(Versions.needsRaise(what));
         }
     }
 
     private static void requireFit(List<Ranges.Answer> groups, BackupFile.Summary backup) {
         if (groups.stream().allMatch(RestoreCommand::isFinished)
+                || groups.stream().anyMatch(group -> group.text("backup").isEmpty() && !isUntouched(group))
                 || groups.stream().anyMatch(group -> isUntouched(group) && !group.is("empty"))) {
             throw CommandFailure.refused("the cluster is not empty: restore into a new one");
         }
@@ -80,26 +102,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void load(Ranges ranges, List<Ranges.Answer> groups, BackupPlace place, BackupFile.Summary backup)
             throws IOException {
-        // Above every earlier attempt, and unlike one that another command is making now.
-        long attempt = groups.stream()
-                        .mapToLong(group -> group.number("attempt"))
-                        .max()
-                        .orElse(0)
-                + ThreadLocalRandom.current().nextLong(1, 1L << 40);
-        try (SpillFile spill = new SpillFile()) {
-            Loading loading = new Loading(ranges::changeAsync, begin(ranges, groups, attempt, backup), attempt);
-            Map<Integer, Unpacker> unpackers = new TreeMap<>();
-            Unpacker.Numbers numbers = new Unpacker.Numbers();
-            BackupFile.Summary read = BackupFile.read(
-                    place.file,
-                    place.toString(),
-                    group -> unpackers.computeIfAbsent(group, _ -> new Unpacker(loading, spill, numbers))::add);
-            if (!read.equals(backup)) {
-                throw CommandFailure.refused(place + " changed while it was read: restore into a new cluster");
-            }
-            Unpacker.finish(unpackers.values());
-            loading.flush();
-        }
+        long attempt = Loading.nextAttempt(groups);
+        new Loading(ranges::changeAsync, begin(ranges, groups, attempt, backup), attempt)
+                .load(place, backup, all -> all);
         ranges.change(groups, "restore-finish", attempt);
     }
 

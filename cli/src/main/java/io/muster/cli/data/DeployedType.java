@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param everywhere false after a deploy that was interrupted
  * @param flaw why this release cannot call what an earlier one deployed, or null
  */
-record DeployedType(
+public record DeployedType(
         String name,
         long version,
         String jar,
@@ -29,7 +29,7 @@ record DeployedType(
         String fenced,
         boolean everywhere,
         @Nullable String flaw) {
-    static List<DeployedType> in(List<Ranges.Answer> groups) {
+    public static List<DeployedType> in(List<Ranges.Answer> groups) {
         Map<String, List<DeployedType>> copies = groups.stream()
                 .flatMap(
                         group -> Json.MAPPER

@@ -19,6 +19,7 @@ import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Versions;
 import io.muster.state.apply.CheckedKeys;
 import io.muster.state.apply.GoneBackMethods;
+import io.muster.state.apply.OperatorMethods;
 import io.muster.state.apply.Staging;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -35,6 +36,7 @@ final class Admission {
             "pause",
             "resume",
             "restore-begin",
+            OperatorMethods.BEGIN_NAMESPACE,
             "restore-load",
             "restore-finish",
             "restore-cancel",
@@ -203,7 +205,7 @@ final class Admission {
     }
 
     private static boolean isForWorkers(CallView call) {
-        return Reach.isAboutNamespaces(call)
+        return (Reach.isAboutNamespaces(call) && !call.method().toString().equals(SystemTypes.RENAME))
                 || (call.type().is(RANGE_TYPE)
                         && WORKERS_RANGE_METHODS.contains(call.method().toString()));
     }

@@ -142,8 +142,10 @@ final class TenantDesk {
         names.clear();
         namesByGeneration.clear();
         generationsByName.forEach((name, generation) -> {
-            names.add((String) name);
-            namesByGeneration.put((long) (Long) generation, (String) name);
+            if (!((String) name).startsWith(SystemTypes.PROVISIONAL_PREFIX)) { // It has yet to get its name.
+                names.add((String) name);
+                namesByGeneration.put((long) (Long) generation, (String) name);
+            }
         });
     }
 

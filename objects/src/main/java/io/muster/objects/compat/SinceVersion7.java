@@ -31,6 +31,11 @@ public interface SinceVersion7 {
         return isSinceVersion7();
     }
 
+    /** Before, only a whole cluster could be restored. */
+    default boolean restoresNamespaces() {
+        return isSinceVersion7();
+    }
+
     /** Before, no quota stood for a tenant's, so every one that had been set was shown. */
     default boolean watchesTenants() {
         return isSinceVersion7();

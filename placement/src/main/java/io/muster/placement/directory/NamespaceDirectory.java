@@ -70,6 +70,7 @@ final class NamespaceDirectory implements LiveObject {
                     7,
                     Map.ofEntries(
                             Map.entry(WATCH, UPDATES),
+                            Map.entry(SystemTypes.RENAME, UPDATES),
                             Map.entry(SystemTypes.NOTE_RUN, UPDATES),
                             Map.entry(SystemTypes.RUNS, READS),
                             Map.entry(SystemTypes.RUN_REPORT, READS)));
@@ -149,6 +150,7 @@ final class NamespaceDirectory implements LiveObject {
             case SystemTypes.NOTE_RUN -> records.note(in, call, this::exists);
             case SystemTypes.RUNS -> records.list(in, call);
             case SystemTypes.RUN_REPORT -> records.report(in, call);
+            case SystemTypes.RENAME -> rename(in, call);
             case "extend" -> extend(in, call);
             case "set-quota" -> setQuota(in, call);
             case PENDING ->
@@ -280,6 +282,19 @@ final class NamespaceDirectory implements LiveObject {
         long ttlMillis = in.hasMore() ? ttl(in) : NEVER;
         long quota = in.hasMore() && call.rules().hasQuotas() ? quota(in) : LIFTED;
         in.end();
+        requireFree(name);
+        if (byName.size() >= MAX_NAMESPACES) {
+            throw new Refusal(Status.TOO_LARGE, "a cluster may have " + MAX_NAMESPACES + " namespaces; drop one first");
+        }
+        put(new Namespace(name, nextGeneration(call.era()), after(ttlMillis, call)));
+        if (quota != LIFTED) {
+            quotas.put(lastGeneration, quota);
+        }
+        wakeForNextExpiry(call);
+        call.complete(lastGeneration);
+    }
+
+    private void requireFree(String name) {
         if (name.isEmpty() || name.contains("/") || name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
             throw new Refusal(
                     Status.BAD_ARGUMENT, "a namespace's name has 1 to " + MAX_NAME_BYTES + " bytes and no '/'");
@@ -291,15 +306,37 @@ final class NamespaceDirectory implements LiveObject {
                     : "exists";
             throw new Refusal(Status.FAILED, "namespace " + name + " " + state);
         }
-        if (byName.size() >= MAX_NAMESPACES) {
-            throw new Refusal(Status.TOO_LARGE, "a cluster may have " + MAX_NAMESPACES + " namespaces; drop one first");
+    }
+
+    private void rename(Arguments in, Invocation call) {
+        Namespace old = lasting(in);
+        Namespace renamed = new Namespace(in.text("NEW_NAME"), old.generation(), after(ttl(in), call));
+        long quota = quota(in);
+        in.end();
+        if (!old.name().startsWith(SystemTypes.PROVISIONAL_PREFIX)) {
+            throw new Refusal(
+                    Status.FAILED, "namespace " + old.name() + " is not being restored, so it keeps its name");
         }
-        put(new Namespace(name, nextGeneration(call.era()), after(ttlMillis, call)));
+        requireFree(renamed.name());
+        byName.remove(old.name());
+        byExpiry.remove(old);
+        put(renamed);
         if (quota != LIFTED) {
-            quotas.put(lastGeneration, quota);
+            quotas.put(old.generation(), quota);
         }
         wakeForNextExpiry(call);
-        call.complete(lastGeneration);
+        call.complete(Values.result(null));
+    }
+
+    List<SavedNamespace> lastingAt(long now) {
+        return byName.values().stream()
+                .filter(each -> !drops.containsKey(each.generation()))
+                .map(each -> {
+                    long left = each.expiresAt() == NEVER ? NEVER : Math.max(1, each.expiresAt() - now);
+                    long quota = quotas.getOrDefault(each.generation(), LIFTED);
+                    return new SavedNamespace(each.name(), each.generation(), left, quota == WATCHED ? LIFTED : quota);
+                })
+                .toList();
     }
 
     /**

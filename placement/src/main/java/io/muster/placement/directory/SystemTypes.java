@@ -22,6 +22,12 @@ public final class SystemTypes {
     public static final String RUNS = "runs";
     public static final String RUN_REPORT = "run-report";
 
+    /** {@code NAME GENERATION NEW_NAME TTL_MILLIS QUOTA_BYTES}, by which an operator's restore gives a namespace to its users. */
+    public static final String RENAME = "rename";
+
+    /** Only a name that begins so can be changed. No tenant's does. */
+    public static final String PROVISIONAL_PREFIX = "$restoring-";
+
     public static final String CLUSTER = "$cluster";
     public static final String CLUSTER_OBJECT = "cluster";
     public static final String NAMESPACES = "$namespaces";

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps calls out of a group: for a moment while a backup is taken, or until a restore is whole. It is replicated, and
- * each of its changes can be repeated or come late.
+ * each of its changes can be repeated or come late. A restore of one namespace has the same stages, but leaves it open.
  */
 public final class Gate {
     /** The directory's list of members, which belongs to the cluster and not to its data. */
@@ -31,6 +31,10 @@ public final class Gate {
             "the cluster is being restored; if that was interrupted, run `muster restore` again";
     private static final String NOT_WHOLE =
             "a part of the backup could not be loaded, so the cluster stays closed: restore again";
+    private static final String NAMESPACE_NOT_WHOLE = "a part of the namespace could not be loaded";
+
+    /** In a saved gate, in place of the stage, which follows the generation. */
+    private static final String OF_NAMESPACE = "NAMESPACE";
 
     /** How far a restore has come. */
     enum Stage {
@@ -52,6 +56,10 @@ public final class Gate {
     private boolean resumedInTime;
     private Stage stage = Stage.NONE;
     private String backup = "";
+
+    /** That the restore loads into, or 0 if it is of the whole cluster. */
+    private long generation;
+
     private long attempt;
     private long lastBatch;
     /** The start of a batch that is too large for one call. */
@@ -153,8 +161,30 @@ public final class Gate {
         fragments = new byte[0];
     }
 
+    /** Returns false for a copy of the call that began it. */
+    boolean beginNamespace(long newAttempt, long newGeneration, boolean isUnused) {
+        if (newAttempt == attempt && newGeneration == generation) {
+            return false;
+        }
+        require(!isRestoring(), UNFINISHED);
+        require(newAttempt > attempt, "another restore has taken over");
+        require(isUnused, "the namespace is in use");
+        stage = Stage.LOADING;
+        backup = "";
+        generation = newGeneration;
+        attempt = newAttempt;
+        lastBatch = 0;
+        fragments = new byte[0];
+        return true;
+    }
+
+    /** The generation that is being restored alone, or 0. */
+    long arrivingGeneration() {
+        return isUnderWay() ? generation : 0;
+    }
+
     boolean awaitsBatch(long ofAttempt, long number) {
-        return ofAttempt == attempt && isRestoring() && number == lastBatch + 1;
+        return ofAttempt == attempt && isUnderWay() && number == lastBatch + 1;
     }
 
     boolean hasLoaded(long ofAttempt, long number) {
@@ -166,8 +196,8 @@ public final class Gate {
     }
 
     void load(long ofAttempt, long number, byte[] bytes, boolean complete, Consumer<byte[]> loader, LogRules rules) {
-        require(ofAttempt == attempt && isRestoring(), "another restore has taken over");
-        require(stage != Stage.BROKEN, NOT_WHOLE);
+        require(ofAttempt == attempt && isUnderWay(), "another restore has taken over");
+        require(stage != Stage.BROKEN, notWhole());
         try {
             if (number > lastBatch) {
                 loadNext(number, bytes, complete, loader);
@@ -194,8 +224,12 @@ public final class Gate {
 
     void finishRestore(long ofAttempt, LogRules rules) {
         require(ofAttempt == attempt && stage != Stage.NONE, "another restore has taken over");
-        require(!rules.guardsRestores() || (stage != Stage.BROKEN && fragments.length == 0), NOT_WHOLE);
+        require(!rules.guardsRestores() || (stage != Stage.BROKEN && fragments.length == 0), notWhole());
         stage = Stage.FINISHED;
+    }
+
+    private String notWhole() {
+        return generation == 0 ? NOT_WHOLE : NAMESPACE_NOT_WHOLE;
     }
 
     void cancelRestore(long ofAttempt) {
@@ -212,6 +246,9 @@ public final class Gate {
 
     void write(ByteWriter out) {
         out.u8(SnapshotFormat.GATE).signed(pauseId).varint(pausedUntil).bool(resumedInTime);
+        if (generation != 0) {
+            out.text(OF_NAMESPACE).varint(generation);
+        }
         out.text(stage.name()).text(backup).signed(attempt).varint(lastBatch).blob(fragments);
         PackedLongs.write(out, earlierPauseIds.toLongArray());
     }
@@ -221,7 +258,9 @@ public final class Gate {
         gate.pauseId = in.signed();
         gate.pausedUntil = SnapshotFormat.readNumber(in);
         gate.resumedInTime = in.bool();
-        String stage = in.text();
+        String first = in.text();
+        gate.generation = first.equals(OF_NAMESPACE) ? SnapshotFormat.readNumber(in) : 0;
+        String stage = gate.generation == 0 ? first : in.text();
         gate.stage = Arrays.stream(Stage.values())
                 .filter(each -> each.name().equals(stage))
                 .findFirst()
@@ -234,7 +273,12 @@ public final class Gate {
         return gate;
     }
 
+    /** Whether the whole group is closed for that. */
     boolean isRestoring() {
+        return generation == 0 && isUnderWay();
+    }
+
+    boolean isUnderWay() {
         return stage != Stage.NONE && stage != Stage.FINISHED;
     }
 

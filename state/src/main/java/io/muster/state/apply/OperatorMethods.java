@@ -7,6 +7,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.core.QuotaRoom;
+import io.muster.state.namespace.GroupNamespaces;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code restore-begin ATTEMPT BACKUP [LARGEST_ITEM]}, {@code restore-load ATTEMPT NUMBER BYTES COMPLETE [UNPACKED]},
  *       {@code restore-finish
  *       ATTEMPT} and {@code restore-cancel ATTEMPT}.
+ *   <li>{@code restore-namespace ATTEMPT GENERATION LARGEST_ITEM} in place of {@code restore-begin}. It seals that unused
+ *       generation, which gets all the pieces, and {@code restore-finish} opens it.
  *   <li>{@code align-numbers}, which a primary logs first of all on an upgraded folder.
  *   <li>{@code quota-room PAIRS}, by which the directory tells the {@link QuotaRoom}.
  *   <li>Those of the {@link CallHook}.
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
     /** Release 0.4.0 logged this on upgraded folders. Only replayed. */
     public static final String ALIGN_NUMBERS = "align-numbers";
+
+    public static final String BEGIN_NAMESPACE = "restore-namespace";
 
     public static final String QUOTA_ROOM = "quota-room";
 
@@ -83,8 +88,13 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
                 }
                 load(number(in), number(in), next(in, byte[].class), next(in, Boolean.class), sizeIn(in));
             }
-            case "restore-finish" ->
-                gate.finishRestore(number(in), loader.host().rules());
+            case BEGIN_NAMESPACE -> {
+                if (!loader.host().rules().restoresNamespaces()) {
+                    throw noSuchMethod(method);
+                }
+                beginNamespace(number(in), number(in), number(in));
+            }
+            case "restore-finish" -> finish(number(in));
             case "restore-cancel" -> gate.cancelRestore(number(in));
             case QUOTA_ROOM -> {
                 if (!loader.host().rules().knowsRoomOfQuotas()) {
@@ -107,12 +117,38 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
 
     /** An item is restored only where a call could have brought it. That is judged once, while the nodes are empty. */
     private void begin(long attempt, String backup, long largestItemBytes) {
-        if (!gate.isRestoring() && !loader.host().account.takesCallOf(largestItemBytes)) {
-            throw new Refusal(
-                    Status.FULL,
-                    "the backup holds an item of " + largestItemBytes + " bytes, which needs nodes with larger heaps");
+        if (!gate.isRestoring()) {
+            requireRoomFor(largestItemBytes);
         }
         gate.beginRestore(attempt, backup, loader.isEmpty());
+    }
+
+    private void requireRoomFor(long itemBytes) {
+        if (!loader.host().account.takesCallOf(itemBytes)) {
+            throw new Refusal(
+                    Status.FULL,
+                    "the backup holds an item of " + itemBytes + " bytes, which needs nodes with larger heaps");
+        }
+    }
+
+    /** While it is sealed, no timer rings and no task commits, so no object acts on another that has yet to come. */
+    private void beginNamespace(long attempt, long generation, long largestItemBytes) {
+        GroupNamespaces namespaces = loader.namespaces();
+        if (gate.arrivingGeneration() != generation) {
+            requireRoomFor(largestItemBytes);
+        }
+        if (gate.beginNamespace(attempt, generation, generation > 0 && namespaces.find(generation) == null)) {
+            namespaces.seal(generation);
+        }
+    }
+
+    private void finish(long attempt) {
+        long arrived = gate.arrivingGeneration();
+        gate.finishRestore(attempt, loader.host().rules());
+        if (arrived != 0) {
+            loader.namespaces().unseal(arrived);
+            hook.forgetWhatIsDue();
+        }
     }
 
     private void load(long attempt, long number, byte[] bytes, boolean complete, long unpackedBytes) {
@@ -126,7 +162,7 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
                         number,
                         bytes,
                         complete,
-                        loader::load,
+                        batch -> loader.load(batch, gate.arrivingGeneration()),
                         loader.host().rules());
             case PUT_OFF -> throw new Refusal(Status.LATER, "the replicas have yet to set room aside");
             case REFUSED -> throw noRoom();

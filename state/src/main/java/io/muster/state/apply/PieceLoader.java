@@ -61,7 +61,8 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         return !used[0];
     }
 
-    void load(byte[] batch) {
+    /** Unless {@code into} is 0, all goes into that generation, and nothing else in the group changes but its numbers. */
+    void load(byte[] batch, long into) {
         ByteReader piece = new ByteReader(batch);
         try {
             for (ByteReader in = new ByteReader(batch); in.hasMore(); ) {
@@ -70,7 +71,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 int length = in.count();
                 piece.wrap(batch, in.skip(length), length);
                 if (slot < end && slot + slots > start) {
-                    load(slot, slots, piece);
+                    load(slot, slots, piece, into);
                 }
             }
         } catch (RuntimeException e) {
@@ -83,25 +84,28 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         }
     }
 
-    private void load(int slot, int slots, ByteReader in) {
+    private void load(int slot, int slots, ByteReader in, long into) {
         int tag = in.u8();
         if (tag == SnapshotFormat.HEADER) {
             in.varint();
             in.varint();
             GroupNamespaces source = new GroupNamespaces(new GroupClocks(1));
             source.restore(in);
-            namespaces.inherit(source);
+            if (into == 0) {
+                namespaces.inherit(source);
+            } else {
+                namespaces.keepClearOf(source);
+            }
         } else if (tag == SnapshotFormat.RETIRED_NUMBER) {
             namespaces.clocks.retire(SnapshotFormat.readNumber(in));
         } else if (tag == SnapshotFormat.GONE_BACK && host.rules().keepsVerdictsOfGoingBack()) {
-            namespaces.markGoneBack(SnapshotFormat.readNumber(in), Replies.NONE);
+            namespaces.markGoneBack(generationIn(in, into), Replies.NONE);
         } else if (tag == SnapshotFormat.TYPE) {
+            SnapshotFormat.require(into == 0, "a namespace brings no type");
             types.install(in);
         } else {
-            long generation = SnapshotFormat.readNumber(in);
-            if (host.rules().keepsVerdictsOfGoingBack()
-                    ? namespaces.isRetired(generation)
-                    : namespaces.refusal(generation) != null) {
+            long generation = generationIn(in, into);
+            if (into == 0 ? isRetired(generation) : namespaces.find(into) == null) {
                 return; // Its drop had begun, and the directory will finish it.
             }
             NamespaceState space = namespaces.change(generation);
@@ -111,6 +115,17 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 loadClient(space, slot, slots, tag, in);
             }
         }
+    }
+
+    private static long generationIn(ByteReader in, long into) {
+        long own = SnapshotFormat.readNumber(in);
+        return into == 0 ? own : into;
+    }
+
+    private boolean isRetired(long generation) {
+        return host.rules().keepsVerdictsOfGoingBack()
+                ? namespaces.isRetired(generation)
+                : namespaces.refusal(generation) != null;
     }
 
     private void loadObject(NamespaceState space, int slot, ByteReader in) {

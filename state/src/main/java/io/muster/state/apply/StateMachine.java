@@ -186,7 +186,7 @@ public final class StateMachine implements GroupState {
     @Override
     public boolean answerRetry(Envelope envelope, Replies replies) {
         CallView call = envelope.call();
-        byte[] loaded = gate.isRestoring() && Slots.isRangeCall(call) && refusalOf(envelope) == null
+        byte[] loaded = gate.isUnderWay() && Slots.isRangeCall(call) && refusalOf(envelope) == null
                 ? rangeMethods(envelope).others().answerToCopy(call)
                 : null;
         if (loaded != null) {

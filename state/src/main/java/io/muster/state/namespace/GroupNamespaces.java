@@ -103,6 +103,12 @@ public final class GroupNamespaces {
         }
     }
 
+    public void unseal(long generation) {
+        if (find(generation) != null) {
+            change(generation).sealed = false;
+        }
+    }
+
     /** Refuses its calls from now on. Its waiters are told so, but stay, in case it is reopened. */
     public void markGoneBack(long generation, Replies replies) {
         NamespaceState space = find(generation);
@@ -226,9 +232,13 @@ public final class GroupNamespaces {
 
     /** Takes on what a backed-up group had sealed and dropped, and keeps clear of the numbers that its waiters had. */
     public void inherit(GroupNamespaces source) {
-        clocks.nextNumber = Math.max(clocks.nextNumber, source.clocks.nextNumber);
+        keepClearOf(source);
         source.all().forEach(space -> seal(space.generation));
         source.dropped.forEach(generation -> drop(generation, Replies.NONE));
+    }
+
+    public void keepClearOf(GroupNamespaces source) {
+        clocks.nextNumber = Math.max(clocks.nextNumber, source.clocks.nextNumber);
     }
 
     /** Writes what belongs to no object or client. */

@@ -9,6 +9,7 @@ import io.muster.cli.local.LocalCluster;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
+import io.muster.client.NamespaceLimits;
 import io.muster.integration.UserJars.Ledger;
 import io.muster.protocol.ByteWriter;
 import io.muster.server.monitor.Ranges;
@@ -188,6 +189,34 @@ class BackupIT {
                             .toArray());
             LongStream.range(0, steps + COUNTERS).forEach(step -> step(rerun, index, step));
             assertThat(reader.counter(index + "/0").get()).isEqualTo(counts[0] + 1);
+        }
+    }
+
+    @Test
+    void oneNamespaceComesBackBesideOthersAndItsRerunsStayExactlyOnce() throws Exception {
+        try (LocalCluster cluster = LocalCluster.create(folder.resolve("serving"), 3);
+                Muster muster = cluster.client().connect()) {
+            Shell shell = shellOf(cluster);
+            muster.counter("ada").addAndGet(7);
+            shell.run("restore --namespace gone", file).fails(1, "has no namespace gone", "[run]");
+            String token = shell.run("restore --namespace run", file).succeeds().strip();
+            shell.run("restore --namespace run", file).fails(1, "has a namespace run");
+            IntStream.range(0, WORKERS).parallel().forEach(index -> checkWorker(cluster, index));
+
+            NamespaceLimits limits = muster.namespaces().limits().getFirst();
+            assertThat(limits.namespace().token()).isEqualTo(token);
+            assertThat(limits.timeLeft().orElseThrow()).isBetween(Duration.ofMinutes(50), Duration.ofHours(1));
+            assertThat(muster.counter("ada").get()).isEqualTo(7);
+            assertThat(muster.map("wide").size()).isZero();
+            assertThat(shell.run("types").succeeds()).doesNotContain("ledger");
+
+            shell.run("restore --namespace run --as earlier", file).succeeds();
+            try (Muster earlier = cluster.client().namespace("earlier").connect();
+                    Muster later = cluster.client().namespace("run").connect()) {
+                assertThat(earlier.counter("0/0").get())
+                        .isEqualTo(later.counter("0/0").get() - 1);
+            }
+            assertThat(muster.namespaces().list()).extracting(Namespace::name).containsOnly("run", "earlier");
         }
     }
 

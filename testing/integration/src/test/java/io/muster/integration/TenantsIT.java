@@ -126,6 +126,35 @@ class TenantsIT {
     }
 
     @Test
+    void onlyAnOperatorNamesARestoredNamespaceAndItsTenantThenReachesIt() {
+        try (Muster operator = as("operator").connect();
+                Muster worker = as("worker").connect();
+                Muster vision = as("tenant-vision").connect()) {
+            Namespace made = operator.namespaces().create("$restoring-test");
+            Namespace named = new Namespace(made.clusterId(), "vision-restored", made.generation());
+            Object[] arguments = {made.name(), made.generation(), named.name(), Long.MAX_VALUE, Long.MAX_VALUE};
+            for (String address : cluster.addresses()) {
+                try (Muster early =
+                        as("tenant-vision").addresses(address).pinned().connect()) {
+                    early.namespaces().create("vision-early-" + address); // Its relay lists the names.
+                }
+            }
+            assertRefused(Status.DENIED, () -> worker.call("$namespaces", "all", "rename", arguments));
+            assertRefused(Status.DENIED, () -> vision.call("$namespaces", "all", "rename", arguments));
+            operator.call("$namespaces", "all", "rename", arguments);
+            try (Muster own = as("tenant-vision").namespace(named).connect()) {
+                assertThat(own.counter("n").incrementAndGet()).isOne();
+            }
+            assertRefused(
+                    Status.FAILED,
+                    () -> operator.call("$namespaces", "all", "rename", named.name(), 0, "speech-x", 9, 1 << 20));
+            vision.namespaces().list().stream()
+                    .filter(each -> each.name().matches("vision-(early|restored).*"))
+                    .forEach(vision.namespaces()::drop);
+        }
+    }
+
+    @Test
     void aRunsRecordIsOnlyForItsTenantItsOwnTokenAndMonitors() throws Exception {
         try (Muster vision = as("tenant-vision").connect();
                 Muster speech = as("tenant-speech").connect();

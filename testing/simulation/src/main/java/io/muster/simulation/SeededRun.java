@@ -66,6 +66,9 @@ public final class SeededRun {
     /** And the calls on many items. */
     private static final long MANY_ITEMS_SALT = 931L << 32;
 
+    /** And a restore of one namespace, which ends only runs that have no other ending. */
+    private static final long NAMESPACE_RESTORE_SALT = 0x4E52_5354L;
+
     /** And the changes of the count of replicas. */
     private static final long REPLICAS_SALT = 535L << 32;
 
@@ -79,6 +82,7 @@ public final class SeededRun {
     private final boolean finishesUpgrade;
     private final boolean hasLeases;
     private final boolean endsWithRestore;
+    private final boolean mayEndWithNamespaceRestore;
 
     /** If there is one, restoring it is all the work. */
     private final @Nullable SimulatedBackup backup;
@@ -89,6 +93,7 @@ public final class SeededRun {
     private final List<Workload> workloads = new ArrayList<>();
     private long stateBytes = Setup.USUAL_STATE_BYTES;
     private boolean mayGiveMoreRoom;
+    private boolean restoresNamespace;
 
     /** The violation is null if the run kept every promise. */
     public record Outcome(
@@ -131,6 +136,8 @@ public final class SeededRun {
         if (memoryDice.chance(0.25) || backup != null) {
             setup.keepTwins();
         }
+        mayEndWithNamespaceRestore =
+                new Dice(seed + NAMESPACE_RESTORE_SALT).chance(0.1) && !shortOfMemory && backup == null;
         endsWithRestore = memoryDice.chance(0.06) && !shortOfMemory && backup == null;
         if (memoryDice.chance(0.3)) {
             int[] factors = IntStream.generate(() -> memoryDice.oneOf(1, 1, 2, 3, 8))
@@ -175,10 +182,11 @@ public final class SeededRun {
 
     private void play(List<Fault> favoured) {
         long turmoil = dice.nextLong(3 * SECOND, 10 * SECOND);
-        if (backup == null) {
+        if (backup == null || restoresNamespace) {
             startWork(turmoil);
-        } else {
-            workloads.add(new Restoration(cluster, backup));
+        }
+        if (backup != null) {
+            workloads.add(new Restoration(cluster, backup, restoresNamespace));
         }
         if (finishesUpgrade) {
             world.after(upgradeDice.nextLong(turmoil), cluster.operator()::finishUpgrade);
@@ -238,7 +246,7 @@ public final class SeededRun {
         cluster.compareReplicas();
         if (endsWithRestore) {
             nemesis.dismissOperator();
-            restoreIntoNewCluster(favoured);
+            restoreIntoNewCluster(favoured, false);
         } else if (dice.chance(0.1)) {
             if (mayGiveMoreRoom) {
                 giveMoreRoom();
@@ -248,6 +256,9 @@ public final class SeededRun {
         } else if (!shortOfMemory && dice.chance(0.2)) {
             nemesis.dismissOperator();
             new OldFolders(cluster, dice.split()).play();
+        } else if (mayEndWithNamespaceRestore) {
+            nemesis.dismissOperator();
+            restoreIntoNewCluster(favoured, true);
         }
     }
 
@@ -259,11 +270,13 @@ public final class SeededRun {
     }
 
     /** The new cluster is drawn afresh, and has faults of its own. */
-    private void restoreIntoNewCluster(List<Fault> favoured) {
+    private void restoreIntoNewCluster(List<Fault> favoured, boolean asNamespace) {
         SimulatedBackup taken = new SimulatedBackup(cluster, dice.split());
         cluster.liveClients().forEach(SimulatedClient::kill);
         cluster.machines().forEach(Machine::crash);
-        new SeededRun(world, dice.nextLong(), false, taken).play(favoured);
+        SeededRun next = new SeededRun(world, dice.nextLong(), false, taken);
+        next.restoresNamespace = asNamespace && !taken.hasDeployedTypes();
+        next.play(favoured);
     }
 
     private void finishWork() {

@@ -4,13 +4,18 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static java.util.Objects.requireNonNullElse;
 
+import io.muster.client.Namespace;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
+import io.muster.state.apply.OperatorMethods;
 import io.muster.state.core.Slots;
+import io.muster.state.snapshot.NamespaceSieve;
+import io.muster.state.snapshot.Unpacker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +26,7 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Restores a backup into a new cluster by the calls that {@code muster restore} makes, and then reads every object. */
 public final class Restoration implements Workload {
@@ -34,6 +40,10 @@ public final class Restoration implements Workload {
     private final SimulatedBackup backup;
     private final Dice dice;
     private final long batchBytes;
+
+    /** Null if the whole cluster is restored. */
+    private @Nullable Namespace namespace;
+
     private int lanesLeft;
     private long repeatedBytes;
     private long advancedAt;
@@ -61,21 +71,33 @@ public final class Restoration implements Workload {
     }
 
     public Restoration(Cluster cluster, SimulatedBackup backup) {
+        this(cluster, backup, false);
+    }
+
+    /** As a namespace, the backup's default one goes into a cluster that serves others meanwhile. */
+    public Restoration(Cluster cluster, SimulatedBackup backup, boolean asNamespace) {
         this.cluster = cluster;
         this.backup = backup;
         dice = cluster.world().newDice();
         batchBytes = dice.spread(4 << 10, 128 << 10);
         List<Piece> pieces = new ArrayList<>();
-        backup.unpackTo((start, end, piece) -> pieces.add(new Piece(start, end, piece.toArray())));
+        Unpacker.Sink sink = (start, end, piece) -> pieces.add(new Piece(start, end, piece.toArray()));
+        backup.unpackTo(asNamespace ? new NamespaceSieve(CallHeader.DEFAULT_NAMESPACE, sink) : sink);
+        pieces.removeIf(piece -> asNamespace && piece.start == Slots.DIRECTORY);
         List<Lane> lanes = cluster.newestMap().groups().stream()
                 .sorted(Comparator.comparingInt(GroupPlacement::id))
                 .map(group -> Lane.of(group.id(), group.end(), pieces))
                 .toList();
         lanesLeft = lanes.size();
-        changeAll(
-                "restore-begin",
-                List.of(ATTEMPT, "simulated"),
-                () -> lanes.forEach(lane -> begin(lane, 0, new TreeSet<>())));
+        Runnable load = () -> lanes.forEach(lane -> begin(lane, 0, new TreeSet<>()));
+        if (!asNamespace) {
+            changeAll("restore-begin", List.of(ATTEMPT, "simulated"), load);
+            return;
+        }
+        cluster.operator().createNamespace("restored", created -> {
+            namespace = created;
+            changeAll(OperatorMethods.BEGIN_NAMESPACE, List.of(ATTEMPT, created.generation(), 0), load);
+        });
     }
 
     private void begin(Lane lane, int sent, NavigableSet<Integer> knownParts) {
@@ -158,8 +180,8 @@ public final class Restoration implements Workload {
         if (!restored || !finishing) {
             return;
         }
-        cluster.world().count("cluster", "backup restored");
-        SimulatedClient client = cluster.connect("client", null);
+        cluster.world().count("cluster", namespace == null ? "backup restored" : "namespace restored");
+        SimulatedClient client = cluster.connect("client", namespace);
         backup.reads.forEach((look, expected) -> client.follow(
                         client.muster().readAsync(look.type(), look.name(), look.method()))
                 .then(found -> {

@@ -15,6 +15,7 @@ import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Slots;
+import io.muster.state.snapshot.Reconciliation;
 import io.muster.state.snapshot.Unpacker;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,6 +69,12 @@ public final class SimulatedBackup {
 
     private void read(ModelRequest look) {
         StateReads.read(states, look).ifPresent(result -> reads.put(look, result));
+    }
+
+    /** A restore of one namespace would not bring them. */
+    public boolean hasDeployedTypes() {
+        return states.values().stream()
+                .anyMatch(state -> !Reconciliation.typesOf(state).isEmpty());
     }
 
     void unpackTo(Unpacker.Sink sink) {

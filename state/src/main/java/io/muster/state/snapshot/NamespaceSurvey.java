@@ -1,0 +1,66 @@
+package io.muster.state.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.protocol.ByteReader;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Slots;
+import io.muster.state.namespace.GroupNamespaces;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Reads through every group's snapshot, for what a restore of one namespace must know before it begins. */
+public final class NamespaceSurvey {
+    private final String registryType;
+    private final BiConsumer<ByteReader, Long> registryReader;
+    private final Map<String, Long> deployedVersions = new HashMap<>();
+    private final Map<Long, Map<String, Long>> countsByType = new HashMap<>();
+
+    /** The reader gets the saved state of the directory's object of that type, and its group's time. */
+    public NamespaceSurvey(String registryType, BiConsumer<ByteReader, Long> registryReader) {
+        this.registryType = registryType;
+        this.registryReader = registryReader;
+    }
+
+    public Consumer<byte[]> readerOfGroup() {
+        GroupNamespaces namespaces = new GroupNamespaces(new GroupClocks(1));
+        return new SnapshotParser(namespaces, new SnapshotParser.Visitor() {
+            private boolean isRegistry;
+
+            @Override
+            public void type(ByteReader saved) {
+                deployedVersions.merge(saved.text(), saved.varint(), Math::max);
+            }
+
+            @Override
+            public void object(long generation, ByteReader type, byte[] name, long key) {
+                String typeName = new String(type.raw(type.remaining()), UTF_8);
+                isRegistry = Slots.ofKey(key) == Slots.DIRECTORY && typeName.equals(registryType);
+                countsByType.computeIfAbsent(generation, _ -> new HashMap<>()).merge(typeName, 1L, Long::sum);
+            }
+
+            @Override
+            public void part(ByteReader part) {
+                if (isRegistry) {
+                    registryReader.accept(part, namespaces.clocks.now);
+                }
+            }
+        })::add;
+    }
+
+    public long objectsOf(long generation) {
+        return countsByType.getOrDefault(generation, Map.of()).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    /** The deployed types of its objects, with their versions. */
+    public Map<String, Long> deployedTypesOf(long generation) {
+        Map<String, Long> used = new TreeMap<>(deployedVersions);
+        used.keySet().retainAll(countsByType.getOrDefault(generation, Map.of()).keySet());
+        return used;
+    }
+}
