@@ -122,6 +122,24 @@ def test_a_program_with_no_logging_and_no_block_says_how_it_ended(name):
     assert record_of(name)["state"] == "finished"
 
 
+def test_an_outage_counts_in_the_workers_seconds_and_a_calls_age(doomed_cluster):
+    with muster.Run("night", 1, cluster=doomed_cluster.nodes) as night:
+        night.executor.submit(time.sleep, 600)
+        eventually(lambda: night._board.line.status()["working"])
+        taken_by = time.monotonic()
+        for number in signal.SIGSTOP, signal.SIGCONT:
+            time.sleep(5 * (number == signal.SIGCONT))
+            for node in doomed_cluster.nodes[:2]:
+                doomed_cluster.signal(node, number)
+
+        def has_caught_up():
+            millis, status = 1000 * (time.monotonic() - taken_by), night._board.line.status()
+            return status["calls"] and min(status["worker_millis"], status["calls"][0]["millis"]) > millis - 1000
+
+        eventually(has_caught_up)
+        night.cancel()
+
+
 def test_a_record_lasts_through_restarts_of_drivers_and_nodes_and_a_killed_driver_has_crashed(
     doomed_cluster, monkeypatch
 ):

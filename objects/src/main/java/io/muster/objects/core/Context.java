@@ -8,6 +8,11 @@ public interface Context {
     /** The group's clock in milliseconds: the same on every replica, and still while the group has no primary. */
     long now();
 
+    /** The same on every replica too. It goes on through an outage, but jumps with a wall clock, so it is only for figures. */
+    default long clusterTime() {
+        return now();
+    }
+
     /** Completes a parked call with a result: a status code, then a value or message. The array is never changed. */
     void wake(long waiter, byte[] result);
 

@@ -74,6 +74,9 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
 
     abstract byte[] resultOfGrant(long number);
 
+    /** Its holder is renewing or ending it. */
+    void heardFrom(long number, Context context) {}
+
     /** Reads the KEY of a new request. */
     final UUID newKey(Arguments arguments) {
         UUID key = readKey(arguments);
@@ -117,6 +120,7 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
         if (hasTerm && !lease.isGranted()) {
             throw new Refusal(Status.FAILED, "a lease can be given a term only once it has been granted");
         }
+        heardFrom(lease.number(), call);
         if (hasTerm) {
             leases.setExpiry(lease, call.now() + term, true);
         } else if (!isAutomatic || !lease.hasTerm()) {
@@ -127,13 +131,16 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
     }
 
     final void release(Arguments arguments, Invocation call) {
-        end(onlyArgument(arguments), call);
+        LeaseEntry lease = onlyArgument(arguments);
+        heardFrom(lease.number(), call);
+        end(lease, call);
         serve(call);
         call.complete(CommonResults.of(true));
     }
 
     final void letGo(Arguments arguments, Invocation call) {
         LeaseEntry lease = onlyArgument(arguments);
+        heardFrom(lease.number(), call);
         if (!lease.hasTerm()) {
             end(lease, call);
             serve(call);

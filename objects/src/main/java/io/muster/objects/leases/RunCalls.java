@@ -99,10 +99,8 @@ public final class RunCalls extends Lessor {
     private long lastPut;
     private long deaths;
 
-    /** The time that workers have had their seats, up to {@link #billedUntil}. */
+    /** The time that workers have had their seats, each up to its {@link WorkerSeat#billedUntil}. */
     private long workerMillis;
-
-    private long billedUntil;
 
     /** 0 if there is none. */
     private long callLimitMillis;
@@ -149,7 +147,7 @@ public final class RunCalls extends Lessor {
             }
             case "status" -> {
                 arguments.end();
-                call.complete(Values.result(status(call.now())));
+                call.complete(Values.result(status(call.clusterTime())));
             }
             case "acquire" -> acquire(arguments, call);
             case "renew" -> renew(arguments, call);
@@ -204,7 +202,7 @@ public final class RunCalls extends Lessor {
             dismissDriver(call);
             reports.forgetDriversBefore(firstKept);
             if (successor - 1 <= firstKept) { // It carries on no earlier driver's work.
-                bill(call.now());
+                seats.values().forEach(seat -> seat.billedUntil = call.clusterTime());
                 deaths = workerMillis = 0;
             }
             driver = successor;
@@ -359,6 +357,7 @@ public final class RunCalls extends Lessor {
 
     /** Returns whether all the outcomes were the first. One counts even if its worker has been thought dead. */
     private boolean finish(long lease, Progress progress, Context context) {
+        heardFrom(lease, context);
         WorkerSeat seat = seats.get(lease);
         List<RunCall> held = seat == null ? List.of() : line.findAll(seat.held);
         if (!held.isEmpty() && progress.batchSize >= 0) {
@@ -393,10 +392,11 @@ public final class RunCalls extends Lessor {
         long waiter = isStandIn || hasCallsToGive() ? NOT_WAITING : call.park();
         WorkerSeat seat = seats.get(lease);
         if (seat == null) {
-            bill(call.now());
             seat = keep(new WorkerSeat(lease, wish.worker));
+            seat.billedUntil = call.clusterTime();
             call.chargeUnforeseen(WorkerSeat.heapBytesOf(wish.worker));
         }
+        heardFrom(lease, call);
         endWait(seat, CommonResults.NULL, call);
         seat.endsAt = wish.millisLeft < 0 ? WorkerSeat.NO_LIMIT : call.now() + wish.millisLeft;
         seat.isNew = wish.isNew;
@@ -408,7 +408,7 @@ public final class RunCalls extends Lessor {
         if (isStandIn && first.wasBatched) {
             first.function.neverBatch();
         }
-        call.complete(handOut(first, seat, call.now()));
+        call.complete(handOut(first, seat, call));
     }
 
     private void awaitCalls(WorkerSeat seat, long waiter, Invocation call) {
@@ -425,7 +425,8 @@ public final class RunCalls extends Lessor {
     }
 
     /** The result is {@code [NUMBER, CALL, NUMBER, CALL...]}, unless the worker should make way for one with more time. */
-    private byte[] handOut(RunCall first, WorkerSeat seat, long now) {
+    private byte[] handOut(RunCall first, WorkerSeat seat, Context context) {
+        long now = context.now();
         if (seat.endsAt != WorkerSeat.NO_LIMIT) {
             if (seat.isNew) {
                 first.function.forgetIfLongerThan(seat.endsAt - now);
@@ -436,6 +437,7 @@ public final class RunCalls extends Lessor {
         List<RunCall> batch = line.takeBatch();
         seat.held = batch.stream().map(call -> call.number).toList();
         seat.heldSince = now;
+        seat.heldSinceClusterTime = context.clusterTime();
         ByteWriter out = CommonResults.begin(64).u8(Values.LIST).varint(2L * batch.size());
         batch.forEach(
                 call -> out.u8(Values.LONG).signed(call.number).u8(Values.BYTES).blob(call.payload));
@@ -449,7 +451,7 @@ public final class RunCalls extends Lessor {
         ended.clear();
         for (RunCall first; !idle.isEmpty() && hasCallsToGive() && (first = line.first()) != null; ) {
             WorkerSeat seat = idle.firstEntry().getValue();
-            endWait(seat, handOut(first, seat, context.now()), context);
+            endWait(seat, handOut(first, seat, context), context);
         }
         if (collector != NOT_WAITING && reports.hasAfter(reports.collected)) {
             endCollecting(reports.pageAfter(reports.collected), context);
@@ -458,11 +460,11 @@ public final class RunCalls extends Lessor {
 
     /** A worker that leaves in good order holds no call by then. Any of a batch's calls may have killed it, so none is blamed. */
     private void vacate(LeaseEntry lease, Context context) {
-        bill(context.now());
         WorkerSeat seat = seats.remove(lease.number());
         if (seat == null) {
             return;
         }
+        workerMillis += seat.unbilledMillis(context.clusterTime());
         seatsHeapBytes -= WorkerSeat.heapBytesOf(seat.worker);
         endWait(seat, leaseLost().result(), context);
         deaths += seat.held.isEmpty() ? 0 : 1;
@@ -527,7 +529,10 @@ public final class RunCalls extends Lessor {
         collector = NOT_WAITING;
     }
 
-    private Map<String, Object> status(long now) {
+    private Map<String, Object> status(long clusterTime) {
+        long unbilled = seats.values().stream()
+                .mapToLong(seat -> seat.unbilledMillis(clusterTime))
+                .sum();
         List<WorkerSeat> working =
                 seats.values().stream().filter(seat -> !seat.held.isEmpty()).toList();
         List<Map<String, Object>> underWay = working.stream()
@@ -535,7 +540,12 @@ public final class RunCalls extends Lessor {
                 .flatMap(seat -> line.findAll(seat.held).stream()
                         .limit(1)
                         .map(call -> Map.<String, Object>of(
-                                "function", call.function.name, "worker", seat.worker, "millis", now - seat.heldSince)))
+                                "function",
+                                call.function.name,
+                                "worker",
+                                seat.worker,
+                                "millis",
+                                Math.max(0, clusterTime - seat.heldSinceClusterTime))))
                 .limit(MOST_CALLS_IN_STATUS)
                 .toList();
         return Map.of(
@@ -552,19 +562,18 @@ public final class RunCalls extends Lessor {
                 "deaths",
                 deaths,
                 "worker_millis",
-                workerMillisAt(now),
+                workerMillis + unbilled,
                 "calls",
                 underWay);
     }
 
-    /** It comes before a worker joins or leaves. */
-    private void bill(long now) {
-        workerMillis = workerMillisAt(now);
-        billedUntil = now;
-    }
-
-    private long workerMillisAt(long now) {
-        return workerMillis + seats.size() * Math.max(0, now - billedUntil);
+    @Override
+    void heardFrom(long lease, Context context) {
+        WorkerSeat seat = seats.get(lease);
+        if (seat != null && context.clusterTime() > seat.billedUntil) {
+            workerMillis += context.clusterTime() - seat.billedUntil;
+            seat.billedUntil = context.clusterTime();
+        }
     }
 
     private WorkerSeat keep(WorkerSeat seat) {
@@ -588,7 +597,6 @@ public final class RunCalls extends Lessor {
     @Override
     public void shiftTimes(long millis) {
         super.shiftTimes(millis);
-        billedUntil += millis;
         seats.values().forEach(seat -> seat.shiftTimes(millis));
     }
 
@@ -614,7 +622,7 @@ public final class RunCalls extends Lessor {
     public Saved save() {
         ByteWriter terms = new ByteWriter().varint(driver).varint(lastPut).varint(deaths);
         terms.varint(callLimitMillis).bool(duplicates).varint(lookedForLateAt).signed(collector);
-        terms.signed(workerMillis).signed(billedUntil);
+        terms.signed(workerMillis);
         RecordRuns records =
                 leases.save().add(TERMS, terms.varint(reports.lastSerial).varint(reports.collected));
         line.saveTo(records, FUNCTION, CALL);
@@ -648,7 +656,6 @@ public final class RunCalls extends Lessor {
         lookedForLateAt = in.varint();
         collector = in.signed();
         workerMillis = in.signed();
-        billedUntil = in.signed();
         reports.lastSerial = in.varint();
         reports.collected = in.varint();
     }

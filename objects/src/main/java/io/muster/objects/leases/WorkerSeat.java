@@ -2,6 +2,7 @@ package io.muster.objects.leases;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.LeaseCalls;
 import java.util.List;
 
 /** A worker of a run, from its first request for calls until its lease ends. */
@@ -10,7 +11,7 @@ final class WorkerSeat {
 
     static final long NOT_WAITING = -1;
 
-    private static final int HEAP_BYTES = 224;
+    private static final int HEAP_BYTES = 240;
 
     final long lease;
     final String worker;
@@ -29,6 +30,12 @@ final class WorkerSeat {
 
     long heldSince;
 
+    /** The same moment in cluster time, which includes outages. */
+    long heldSinceClusterTime;
+
+    /** The cluster time of its last sign of life. */
+    long billedUntil;
+
     WorkerSeat(long lease, String worker) {
         this.lease = lease;
         this.worker = worker;
@@ -44,13 +51,20 @@ final class WorkerSeat {
         seat.isNew = in.bool();
         seat.waiter = in.signed();
         seat.heldSince = in.signed();
+        seat.heldSinceClusterTime = in.signed();
+        seat.billedUntil = in.signed();
         seat.held = in.list(ByteReader::varint);
         return seat;
     }
 
     void write(ByteWriter out) {
         out.varint(lease).text(worker).signed(endsAt).bool(isNew).signed(waiter).signed(heldSince);
-        out.list(held, out::varint);
+        out.signed(heldSinceClusterTime).signed(billedUntil).list(held, out::varint);
+    }
+
+    /** A silent worker counts for as long as its lease would last, since it may have gone during an outage. */
+    long unbilledMillis(long clusterTime) {
+        return Math.min(Math.max(0, clusterTime - billedUntil), LeaseCalls.TERM_MILLIS);
     }
 
     void shiftTimes(long millis) {

@@ -253,6 +253,26 @@ class RunCallsTest {
                 .isEqualTo(List.of(30L, 0L));
     }
 
+    @Test
+    void anOutageCountsInACallsAgeAndInTheBillOfEachWorkerThatOutlivesIt() {
+        submit(1);
+        Worker ada = new Worker();
+        ada.take();
+        new Worker().ask();
+        host.advance(1000);
+        host.outageMillis = 3_600_000;
+        host.advance(5000);
+        host.call("renew", ada.lease);
+        host.advance(5000);
+        assertThat(status().get("workers")).isEqualTo(1L);
+        assertThat((List<?>) status().get("calls")).extracting("millis").containsExactly(3_611_000L);
+        assertThat(status().get("worker_millis")).isEqualTo(3_611_000L + LeaseCalls.TERM_MILLIS);
+
+        host.outageMillis += 60_000;
+        ada.die();
+        assertThat(status().get("worker_millis")).isEqualTo(3_671_000L + LeaseCalls.TERM_MILLIS);
+    }
+
     private Map<?, ?> status() {
         host.reload();
         return (Map<?, ?>) host.call("status");

@@ -50,6 +50,10 @@ public final class FakeHost implements Context {
     public LogRules rules = LogRules.CURRENT;
     public long reserved;
     public boolean isStaged;
+
+    /** How far the cluster's time has gone on while the group's clock stood still. */
+    public long outageMillis;
+
     private long now;
     private long alarm = -1;
     private long nextWaiter;
@@ -146,6 +150,11 @@ public final class FakeHost implements Context {
     }
 
     @Override
+    public long clusterTime() {
+        return now + outageMillis;
+    }
+
+    @Override
     public void wake(long waiter, byte[] result) {
         waiting.remove(waiter).result = result;
         wakes.add(waiter + ":" + HexFormat.of().formatHex(result));
@@ -229,6 +238,11 @@ public final class FakeHost implements Context {
         @Override
         public long now() {
             return now;
+        }
+
+        @Override
+        public long clusterTime() {
+            return FakeHost.this.clusterTime();
         }
 
         @Override

@@ -526,6 +526,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     }
 
     @Override
+    public long clusterTime() {
+        return clocks.clusterTime;
+    }
+
+    @Override
     public void wake(long number, byte[] wakeResult) {
         requireMayChange();
         if (number == parkedAs) {
