@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import faulthandler
 import multiprocessing
 import os
 import shutil
@@ -59,6 +60,9 @@ def stick(how):
             sleep_long()
         except BaseException as error:
             raise ValueError("the fit has failed") from error
+    elif how == "deaf, with its own timer":
+        faulthandler.dump_traceback_later(600)
+        stick("deaf")
     elif how == "deaf":
         while True:
             with contextlib.suppress(BaseException):
@@ -76,7 +80,7 @@ def own_worker(night, *before):
             worker.kill()
 
 
-@pytest.mark.parametrize("how", ["sleeping", "wrapping", "holding the GIL", "deaf"])
+@pytest.mark.parametrize("how", ["sleeping", "wrapping", "holding the GIL", "deaf", "deaf, with its own timer"])
 def test_a_call_past_its_limit_fails_once_and_frees_its_worker(name, how):
     with muster.Run(name, workers=1, call_limit=1) as night:
         with pytest.raises(TimeoutError, match="call_limit of 1 s"):
@@ -105,6 +109,18 @@ def test_a_late_call_is_duplicated_for_a_user_who_asks_and_its_first_worker_is_f
         assert night.executor.submit(stick_at_first, "quick").result() == 2
         assert night.executor.submit(stick_at_first, "sleeping").result(60) == 2
         eventually(night.client.counter("unwound").get)
+
+
+def test_a_losing_attempt_that_catches_its_interruption_makes_way_for_a_new_worker(name):
+    with muster.Run(name, workers=2, duplicates=True) as night:
+        night.client.counter("quick").add()
+        assert night.executor.submit(stick_at_first, "quick").result() == 2
+        assert night.executor.submit(stick_at_first, "deaf").result(60) == 2
+        both = [night.executor.submit(lambda: muster.worker.client().barrier("both", 2).wait()) for _ in range(2)]
+        try:
+            assert [future.exception(60) for future in both] == [None, None]
+        finally:
+            night.cancel()
 
 
 @pytest.mark.parametrize("settings", [{"call_limit": 0}, {"call_limit": "5"}, {"duplicates": "no"}])

@@ -17,8 +17,8 @@ from .worker_state import WorkerState
 #: About how long the calls take that a worker is given at once.
 BATCH_SECONDS = 0.02
 LONGEST_BATCH_SECONDS = 3 * BATCH_SECONDS
-#: For a call that is past its limit to run its `finally` blocks.
-_SECONDS_TO_UNWIND = 1.0
+#: For a call that has been interrupted to run its `finally` blocks.
+SECONDS_TO_UNWIND = 1.0
 _STDERR = 2
 
 
@@ -176,7 +176,7 @@ class Shift:
         try:
             try:
                 if ends_process:  # Its timer needs no GIL.
-                    faulthandler.dump_traceback_later(limit + _SECONDS_TO_UNWIND, file=_STDERR, exit=True)
+                    faulthandler.dump_traceback_later(limit + SECONDS_TO_UNWIND, file=_STDERR, exit=True)
                 self.is_in_function = True
                 result = function(*arguments, **keywords)
             finally:

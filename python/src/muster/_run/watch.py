@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import os
 import signal
 import threading
 import time
@@ -39,6 +40,7 @@ class Watch:
         self._wakes_at = math.inf
         self._looked_at, self._cpu_seconds, self._computed_at = time.monotonic(), time.process_time(), 0.0
         self._has_ended = False
+        self._interrupted_at = math.inf
         self._main_thread: int | None = None
         self._stand_in: LocalFleet | None = None
 
@@ -89,6 +91,8 @@ class Watch:
 
     def _look_after(self, shift: Shift) -> None:
         now, number, setting = time.monotonic(), shift.current, shift.setting
+        if shift.is_in_function and shift.unwanted == number and now >= self._interrupted_at + shifts.SECONDS_TO_UNWIND:
+            self._end_process(shift)
         if setting and number and now >= shift.deadline and shift.unwanted != number:
             self._interrupt(shift, number)
             time.sleep(_SECONDS_FOR_OWN_REPORT)
@@ -97,6 +101,11 @@ class Watch:
             shift.cut_short(number)
         if number and now >= max(shift.began, self._looked_at) + _LOOK_EVERY_SECONDS:
             self._ask_cluster(shift, number)
+
+    def _end_process(self, shift: Shift) -> None:
+        """Without a limit to keep, a worker that nobody would replace is of more use late than never."""
+        if self._main_thread is not None and (self._worker.only_driver is not None or math.isfinite(shift.deadline)):
+            os._exit(1)
 
     def _ask_cluster(self, shift: Shift, number: int) -> None:
         worker, now, cpu_seconds = self._worker, time.monotonic(), time.process_time()
@@ -135,7 +144,8 @@ class Watch:
 
     def _interrupt(self, shift: Shift, number: int) -> None:
         with self._changed:
-            shift.unwanted = number
+            if shift.unwanted != number:
+                shift.unwanted, self._interrupted_at = number, time.monotonic()
             if self._main_thread is not None and not self._has_ended:
                 signal.pthread_kill(self._main_thread, signal.SIGUSR2)
 
