@@ -14,6 +14,7 @@ import muster
 import muster.worker
 from muster._fleet import cores
 from muster._forest.crew import Crew
+from muster._objects import Map
 from muster._run import storage
 
 
@@ -112,3 +113,14 @@ def test_a_run_plans_for_the_workers_that_its_user_starts_and_starts_none():
         assert muster.worker.handler({**night.event, "idle": 0.3}) == {"calls": 1}
         assert made_by.result() == os.getpid()
         assert not night._fleet.processes
+
+
+@pytest.mark.usefixtures("run")
+def test_workers_that_have_the_same_modules_store_their_list_once(monkeypatch):
+    written, real_set = [], Map.set
+    monkeypatch.setattr(Map, "set", lambda handle, key, value: written.append(key) or real_set(handle, key, value))
+    with muster.Run(uuid.uuid4().hex, launch=False) as night:
+        for _ in range(3):
+            night.executor.submit(int)
+            assert muster.worker.handler({**night.event, "idle": 0.3}) == {"calls": 1}
+    assert len(written) == len(set(written)) > 0

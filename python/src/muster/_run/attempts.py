@@ -113,8 +113,7 @@ class Attempts:
         if result is None:
             return failure
         if code.key not in self._stored_codes:
-            self._board.asking_for_room(self._board.codes(self.driver).set, code.key, code.packed)
-            self._stored_codes.add(code.key)
+            self._store_code(code)
         digest = setting.digest_of_call(order.pickled)
         return Made(Outcome(code.key, result.parts, None, digest, order.is_pure), result.data)
 
@@ -142,6 +141,13 @@ class Attempts:
     def fetch(self, shared: Parts) -> Any:
         """For the call that is being made: a shared value that is not among its arguments, and is not cached."""
         return Loader(self._classes, self._inputs.read).load(shared)
+
+    def _store_code(self, code: Code) -> None:
+        """Most workers have the same, and thousands of copies would all pass through one group's log."""
+        codes = self._board.codes(self.driver)
+        if patiently(codes.keys, code.key[:-1], 1) != [code.key]:
+            self._board.asking_for_room(codes.set, code.key, code.packed)
+        self._stored_codes.add(code.key)
 
     def _has_code(self, key: str) -> bool:
         """Whether an earlier worker's code is what this worker would use."""
