@@ -10,6 +10,7 @@ import sys
 import time
 from concurrent.futures import BrokenExecutor
 from contextlib import suppress
+from itertools import cycle, islice
 from typing import Callable
 
 from . import Event, variables_of
@@ -19,6 +20,8 @@ _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS
 #: The exit status of a worker that could not work in its run, as opposed to one that a call has ended.
 CANNOT_JOIN = 78
 _MOST_FAILURES_IN_A_ROW = 8
+#: Each look at a process takes the GIL from a thread that submits.
+_LOOKED_AT_TOGETHER = 32
 #: For a local worker's call to run its `finally` blocks.
 SECONDS_TO_UNWIND = 1.0
 #: As `-m` would, but without the current folder ahead of the driver's path.
@@ -66,10 +69,12 @@ class LocalFleet:
             **os.environ,
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
         }
+        self._turns = cycle(range(workers))
         self.processes = [self._start() for _ in range(workers)]
 
     def tend(self, _unfinished: int) -> None:
-        for index, process in enumerate(self.processes):
+        for index in islice(self._turns, min(len(self.processes), _LOOKED_AT_TOGETHER)):
+            process = self.processes[index]
             if process.poll() == CANNOT_JOIN:
                 raise BrokenExecutor("a worker could not join the run or had no room in it, and has printed why")
             if process.returncode is not None:
