@@ -1,8 +1,8 @@
 # The journal
 
 Each entry covers one design decision: the problem, the options that were tried with their figures, and why one was chosen. An entry
-describes the code as it was then, and [the manual](../README.md#the-manual) says what holds now. [`bugs/`](bugs) has a file for each
-bug whose cause teaches something.
+describes the code as it was then, and [the manual](../README.md#the-manual) says what holds now. [`bugs/`](bugs/README.md) has a file for each
+bug whose cause teaches something, and an index by cause.
 
 ## Targets and figures
 
