@@ -81,7 +81,7 @@ def described(path: str, thing: griffe.Object) -> Iterator[str]:
         members = thing.members if thing.name in WITHOUT_INHERITED else thing.all_members
         # Without a docstring, a constructor of the client's own is one that only the client calls.
         constructor = members.get("__init__")
-        if constructor and (constructor.docstring or "sklearn" in path):
+        if constructor and constructor.is_function and (constructor.docstring or "sklearn" in path):
             yield f"```python\n{signature(path, constructor).removesuffix(' -> None')}\n```"
             yield from prose(constructor)
         public = [member for name, member in members.items() if not name.startswith("_")]
