@@ -13,7 +13,7 @@ from .trees import Tree
 
 #: The rows that go through all the trees together take about so much, which stays in a core's cache.
 _BLOCK_BYTES = 512 << 10
-_FEWEST_ROWS_OF_A_BLOCK, _MOST_ROWS_OF_A_BLOCK = 256, 16384
+_FEWEST_ROWS_OF_A_BLOCK, _MOST_ROWS_OF_A_BLOCK = 64, 16384
 #: Rows times trees. Fewer take less time than starting a thread does.
 _FEWEST_WALKS_OF_A_THREAD = 20_000
 
@@ -65,12 +65,12 @@ class Grove(NamedTuple):
 
         splits, cells = self.splits.ravel(), matrix.ravel("K")
         grove = tuple(map(_read_only, (splits, splits.view(numpy.float32), self.roots, self.values, self.numbers)))
-        (row_count, features), row_bytes = matrix.shape, 4 * matrix.shape[1] + 8 * totals.shape[1] + 8
+        (row_count, features), row_bytes = matrix.shape, 4 * matrix.shape[1] + 8 * totals.shape[1] + 16
         steps = (features, 1) if matrix.flags.c_contiguous else (1, row_count)
         block = min(max(_FEWEST_ROWS_OF_A_BLOCK, _BLOCK_BYTES // row_bytes), _MOST_ROWS_OF_A_BLOCK, row_count)
 
         def walk_rows(rows: slice) -> None:
-            room = numpy.empty((2, block), numpy.int32)
+            room = numpy.empty((7, block), numpy.int32)
             walk(grove, _read_only(cells), steps, (rows.start, rows.stop), room, totals, leaves)  # type: ignore[arg-type]
 
         threads = min(threads, row_count, row_count * len(self.roots) // _FEWEST_WALKS_OF_A_THREAD)
