@@ -41,7 +41,7 @@ def contents(folder):
 
 
 def assert_predicted(folder, model, table):
-    written = pandas.read_parquet(folder)
+    written = pandas.read_parquet(folder, storage_options={})  # Arrow's own client would ask Amazon for the region.
     assert_array_equal(written.id, table.id)
     assert_array_equal(written.prediction, model.predict(table))
     if hasattr(model, "classes_"):

@@ -93,7 +93,7 @@ def open_table(
 
 def open_settled(source: object, table: Table, piece_bytes: int) -> list[Piece]:
     """For a model's own columns. It refuses what the files' footers and heads show to be wrong."""
-    files = files_in(source)
+    files = files_in(source) if table.label else files_in(source, "the source")
     kept, has_rows, can_be_cut = KeptTypes(), False, False
     order = [file for batch in _spread(files) for file in batch]
     for first in range(0, len(order), REQUESTS_AT_ONCE):

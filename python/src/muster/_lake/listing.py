@@ -47,12 +47,12 @@ class _Place(NamedTuple):
         return self.system, posixpath.dirname(self.path)
 
 
-def files_in(source: Any) -> list[File]:
+def files_in(source: Any, called: str = "if y names a column, X") -> list[File]:
     """Of a file, a folder or a glob, or of a list of those. A folder's are in the order of their paths."""
     is_list = isinstance(source, (Sequence, Iterator)) or getattr(source, "ndim", 0) == 1
     given = list(source) if is_list and not isinstance(source, str) else [source]
     if not given or not all(isinstance(each, (str, os.PathLike)) for each in given):
-        raise ValueError("if y names a column, X must be a file, a folder or a glob, or a list of those")
+        raise ValueError(f"{called} must be a file, a folder or a glob, or a list of those")
     with ExitStack() as stack, ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
         places = []
         for url in map(anchored, map(os.fspath, given)):

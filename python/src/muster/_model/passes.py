@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+import math
 import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import groupby
+from operator import itemgetter
 from typing import Any, Callable, NamedTuple, TypeVar
 
 import numpy
 
 from .._categories.texts import Texts
-from .._forest.files import _bundled, piece_bytes_for
+from .._forest.files import piece_bytes_for
 from .._forest.retries import despite_failures
 from .._forest.rows import Array
 from .._forest.shelf import Parcel
@@ -26,8 +29,12 @@ T = TypeVar("T")
 _GROVES_TO_MEMORY, _ROWS_TO_MEMORY = 16, 8
 #: However little memory a run claims.
 _FEWEST_ROWS_AT_ONCE = 1000
-#: Files' sizes tell their work only roughly, so each worker gets several tasks.
+#: Files' sizes tell their work only roughly, so each worker gets several tasks if it can keep the model between them.
 _TASKS_OF_A_WORKER = 4
+#: A file's bytes times the trees. That takes a worker up to a minute or two.
+_MOST_WORK_OF_A_TASK = 100 * (64 << 20)
+#: Opening a file takes about as long as predicting for so many of its bytes.
+_BYTES_FOR_OPENING = 128 << 10
 
 
 class Terms(NamedTuple):
@@ -57,6 +64,7 @@ class Pass:
     def staffed(self) -> Iterator[None]:
         """No later driver carries on with the job, since only reading the files shows what they hold by then."""
         self._staff: Staff
+        self._model_bytes = 0
         if self._run is None:
             self._staff, self._groves = Here(1), list[Parcel](self._forest.held_groves())
             yield
@@ -68,15 +76,25 @@ class Pass:
             for grove in self._forest.groves(min(MOST_GROVE_BYTES, self._memory // _GROVES_TO_MEMORY)):
                 job.require_room(grove.nbytes)
                 self._groves.append(job.shelf.put(grove, apart=True))
+                self._model_bytes += grove.nbytes
             yield
 
     def results(self, finish: Callable[[Cells, Array], T], numbers: Sequence[int] | None = None) -> list[list[T]]:
         """For each piece, or each with one of those numbers: the results of its slices."""
         pieces = self.pieces if numbers is None else [self.pieces[number] for number in numbers]
         terms = Terms(self._forest.outline, self._table, self._groves, self._threads, finish)
-        bundles = _bundled(pieces, self._staff.size * _TASKS_OF_A_WORKER, self._memory)
-        stage = Stage(f"predict-{uuid.uuid4().hex[:12]}", _predict, terms, bundles, duplicates=True)
+        fewest = self._staff.size * (_TASKS_OF_A_WORKER if self._model_bytes <= self._memory // 2 else 1)
+        bundles = _bundled(pieces, fewest, _MOST_WORK_OF_A_TASK / terms.outline.tree_count)
+        stage = Stage(f"predict-{uuid.uuid4().hex[:12]}", _predict, terms, bundles)
         return [own for bundle in self._staff.results(stage) for own in bundle]
+
+
+def _bundled(pieces: Sequence[Piece], fewest: int, most_bytes: float) -> list[list[Piece]]:
+    """Neighbours, with about as much work in each bundle."""
+    sizes = numpy.array([piece.bytes + _BYTES_FOR_OPENING for piece in pieces], float)
+    count = fewest * math.ceil(sizes.sum() / most_bytes / fewest)
+    places = ((sizes.cumsum() - sizes / 2) / sizes.sum() * count).astype(int)
+    return [[piece for _, piece in own] for _, own in groupby(zip(places, pieces), itemgetter(0))]
 
 
 def _predict(desk: Desk, terms: Terms, pieces: Sequence[Piece]) -> list[list[Any]]:
