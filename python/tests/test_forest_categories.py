@@ -68,7 +68,9 @@ def test_files_and_frames_give_one_model_that_learns_from_many_values(tmp_path, 
 def test_workers_that_hold_little_give_the_model_of_one_process(cluster, s3, growth, kind, label):
     table = sales(30_000).assign(**{f"x{k}": k for k in range(36)}, weight=lambda own: own.price.abs().round(1))
     for day in range(20):
-        table[day * 1500 : (day + 1) * 1500].to_parquet(f"{s3}/day={day:02}/0.parquet", row_group_size=500)
+        table[day * 1500 : (day + 1) * 1500].to_parquet(
+            f"{s3}/day={day:02}/0.parquet", row_group_size=500, storage_options={}
+        )
     features = ["land", "shop", "id", "price", *table.filter(like="x")]
     model = kind(3, max_depth=6, oob_score=True, growth=growth, random_state=0)
     expected = answers(model.fit(table, table[label], table.weight, features=features), table), model.oob_score_

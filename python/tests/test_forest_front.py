@@ -1,5 +1,6 @@
 """How often a fit reads its files, and what it does when reads fail or room is short."""
 
+import mmap
 import os
 import pickle
 import re
@@ -12,10 +13,11 @@ import pandas
 import pytest
 from conftest import output_of, python
 from drawn_forests import counted, nodes_of, on_threads
+from sklearn.metrics import r2_score
 
 import muster
 import muster.worker
-from muster._forest import files, front, harvest, retries, staff, table
+from muster._forest import files, front, harvest, out_of_bag, retries, staff, table
 from muster._lake import Table
 from muster._run import storage
 from muster.sklearn import RandomForestRegressor, _training
@@ -224,10 +226,28 @@ def test_trees_beyond_the_drivers_room_stay_in_storage_and_work_after_the_run(
     monkeypatch.setattr(harvest, "_MOST_FETCHED_BYTES", 1)
     with on_threads(storage=folder) as night:
         forest.set_params(run=night).fit(lake, "y")
-    (kept,) = re.findall("4 of its trees stay in (.*) until", caplog.text)
+    (kept,) = re.findall("trees or out-of-bag predictions stay in (.*) until", caplog.text)
     system, path = fsspec.url_to_fs(kept, skip_instance_cache=True)
     assert len(system.find(path)) == 4
     assert nodes_of(pickle.loads(pickle.dumps(forest))) == expected
+
+
+@pytest.mark.parametrize("has_storage", [False, True])
+def test_many_rows_predictions_out_of_bag_stay_out_of_the_drivers_memory(run, lake, tmp_path, monkeypatch, has_storage):
+    forest = RandomForestRegressor(20, max_depth=4, max_features=3, oob_score=True, growth="levels", random_state=0)
+    expected, score = forest.fit(lake, "y").oob_prediction_, forest.oob_score_
+    targets = pandas.concat(map(pandas.read_parquet, sorted(lake.iterdir()))).y
+    assert score == pytest.approx(r2_score(targets[~numpy.isnan(expected)], expected[~numpy.isnan(expected)]), 1e-6)
+    monkeypatch.setattr(out_of_bag, "MOST_HELD_BYTES", 1000)
+    with on_threads(storage=tmp_path if has_storage else None) as night:
+        forest.set_params(run=night).fit(lake, "y")
+    assert (forest.oob_score_, "oob_prediction_" in vars(forest)) == (score, not has_storage)
+    assert hasattr(pickle.loads(pickle.dumps(forest)), "oob_prediction_") != has_storage
+    assert (forest.oob_prediction_.tobytes(), hasattr(forest, "oob_decision_function_")) == (expected.tobytes(), False)
+    owner = forest.oob_prediction_
+    while isinstance(owner, numpy.ndarray):
+        owner = owner.base
+    assert isinstance(owner, mmap.mmap)
 
 
 LOOPS = """

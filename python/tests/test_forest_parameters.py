@@ -7,7 +7,7 @@ import pandas
 import pytest
 import sklearn
 from sklearn import ensemble
-from sklearn.metrics import recall_score
+from sklearn.metrics import balanced_accuracy_score, recall_score
 from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
 from sklearn.utils.fixes import parse_version
 
@@ -182,6 +182,18 @@ def test_small_whole_weights_give_the_model_of_any_other_scale(growth, divisor):
     model = RandomForestRegressor(30, min_samples_leaf=5, oob_score=True, growth=growth, random_state=0)
     whole, scaled = (model.fit(X, y, own).oob_prediction_ for own in (weights, weights / divisor))
     assert numpy.mean(abs(whole - scaled)) < 0.02 * y.std()
+
+
+def test_class_weight_may_name_a_text_that_looks_like_a_number():
+    model = RandomForestClassifier(1, bootstrap=False, class_weight={"1": 3}).fit([[0], [0]], ["1", "b"])
+    assert model.predict_proba([[0]]).tolist() == [[0.75, 0.25]]
+
+
+def test_a_function_scores_the_rows_that_were_out_of_bag(growth):
+    (X, y), model = table(500, 3), RandomForestClassifier(30, oob_score=balanced_accuracy_score, growth=growth)
+    model.set_params(random_state=0).fit(X, y)
+    assert model.oob_score_ == balanced_accuracy_score(y, model.oob_decision_function_.argmax(1))
+    assert model.set_params(oob_score=True).fit(X, y).oob_score_ == (y == model.oob_decision_function_.argmax(1)).mean()
 
 
 def test_a_whole_class_weight_is_that_weight_of_its_rows(growth):

@@ -127,6 +127,14 @@ class Binning:
         thresholds: Array = self._edges[self._first_edges[columns] + last_left_bins]
         return thresholds
 
+    def last_left_bins(self, columns: Array, thresholds: Array) -> Array:
+        """The inverse of `thresholds`."""
+        bins = numpy.zeros(len(columns), numpy.int32)
+        for column in numpy.unique(columns[columns >= 0]):
+            edges = self._edges[self._first_edges[column] :][: self.gaps[column]]
+            bins[columns == column] = edges.searchsorted(thresholds[columns == column])
+        return bins
+
     def describe(self, sums: Array) -> tuple[Array, Array, Array]:
         """The weights, predictions and impurities of the nodes with these sums."""
         from .loops.nodes import describe

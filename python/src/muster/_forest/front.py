@@ -12,7 +12,7 @@ import numpy
 from .._run.threads import map_on_threads
 from .binning import Binned, Binning
 from .recipe import Recipe
-from .rows import THREADS, Array, Lots, Rows, even_slices, part_of, tickets_at, tickets_for
+from .rows import THREADS, Array, Lots, Rows, dense, even_slices, part_of, tickets_at, tickets_for
 from .shelf import Parcel, Shelf
 from .staff import Desk, Staff, Stage
 from .summary import Summary
@@ -39,7 +39,10 @@ class HeldBundle(NamedTuple):
     held: Rows
 
     def rows(self, desk: Desk, is_last_use: bool = False) -> Rows:
-        return self.held
+        return self.filled_in()
+
+    def filled_in(self) -> Rows:
+        return self.held._replace(features=dense(self.held.features))
 
 
 class Part(NamedTuple):
@@ -62,11 +65,11 @@ class Front(NamedTuple):
 
     @staticmethod
     def of(rows: Rows, summary: Summary, needs_digest: bool) -> Front:
-        cells = rows.features.size
+        cells = summary.row_count * summary.feature_count
         count = max(math.ceil(cells / _MOST_HELD_CELLS), min(THREADS, cells // _FEWEST_HELD_CELLS))
         slices = even_slices(summary.row_count, 1 if summary.is_tiny else min(count, summary.row_count))
         bundles = [HeldBundle(own.start, part_of(rows, own)) for own in slices]
-        digests = map_on_threads("muster-forest", THREADS, lambda own: own.held.digest(), bundles * needs_digest)
+        digests = map_on_threads("muster-forest", THREADS, lambda own: own.filled_in().digest(), bundles * needs_digest)
         return Front(summary, hashlib.sha256(b"".join(digests)).hexdigest()[:24], bundles)
 
     def survey(self, staff: Staff, recipe: Recipe) -> Survey:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import warnings
-from typing import Callable
+from typing import Any, Callable
 
 from .._errors import without_secrets
 from .recipe import Recipe
@@ -29,25 +29,27 @@ class Harvest:
 
     def take(self, parcel: Parcel) -> Callable[[], Tree]:
         self.parcels.append(parcel)
-        if (
-            self._fetched_bytes > _MOST_FETCHED_BYTES
-            and isinstance(self._shelf, StorageShelf)
-            and isinstance(parcel, str)
-        ):
-            self._left.append(parcel)
-            return lambda: self._shelf.get(parcel)
+        if self._fetched_bytes > _MOST_FETCHED_BYTES and self.can_leave and isinstance(parcel, str):
+            return self.leave(parcel)
         tree: Tree = self._shelf.get(parcel)
         self._fetched_bytes += tree.splits.nbytes + tree.leaves.nbytes
         return lambda: tree
+
+    @property
+    def can_leave(self) -> bool:
+        return isinstance(self._shelf, StorageShelf)
+
+    def leave(self, name: str) -> Callable[[], Any]:
+        self._left.append(name)
+        return lambda: self._shelf.get(name)
 
     def save_from_clearing(self) -> None:
         """The last thing that a fit does with its shelf."""
         if self._left and isinstance(self._shelf, StorageShelf):
             self._shelf = kept = self._shelf.copied(self._left)
             logging.getLogger("muster").warning(
-                "The forest is large, so %d of its trees stay in %s until the model is first used. Delete that folder"
-                " once you have saved the model",
-                len(self._left),
+                "The forest is large, so some of its trees or out-of-bag predictions stay in %s until they are used."
+                " Delete that folder once you have saved the model",
                 without_secrets(kept.folder),
             )
 

@@ -7,7 +7,7 @@ import math
 import os
 import sys
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy
 
@@ -26,6 +26,7 @@ _POISSON = numpy.searchsorted(
 
 
 class Rows(NamedTuple):
+    #: The rows in a driver's memory may instead be one of SciPy's matrices of compressed rows.
     features: Array
     #: Numbers of classes, or the values to predict.
     targets: Array
@@ -77,10 +78,14 @@ class Lots(NamedTuple):
         """Equal rows get equal ones, whatever bits their gaps and zeros have."""
         factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
         hashes, step = numpy.empty(len(rows.targets), numpy.uint64), 1 + _CELLS_AT_ONCE // len(factors)
-        for first in range(0, len(hashes), step):
-            cells = rows.features[first : first + step] + numpy.float32(0)
-            cells[numpy.isnan(cells)] = numpy.nan
-            hashes[first : first + step] = numpy.einsum("ij,j->i", cells.view(numpy.uint32), factors)
+        if isinstance(features := rows.features, numpy.ndarray):
+            for first in range(0, len(hashes), step):
+                cells = features[first : first + step] + numpy.float32(0)
+                cells[numpy.isnan(cells)] = numpy.nan
+                hashes[first : first + step] = numpy.einsum("ij,j->i", cells.view(numpy.uint32), factors)
+        else:  # A zero adds nothing, and a sparse matrix has no gaps.
+            terms = (features.data + numpy.float32(0)).view(numpy.uint32) * factors[features.indices]
+            hashes = numpy.diff(numpy.append(numpy.uint64(0), terms.cumsum())[features.indptr])
         return scramble(scramble(hashes) + (rows.targets + 0.0).view(numpy.uint64))
 
     def part(self, which: slice) -> Lots:
@@ -146,6 +151,11 @@ def even_slices(total: int, count: int) -> list[slice]:
 
 def part_of(rows: Rows, which: Array | slice) -> Rows:
     return Rows(rows.features[which], rows.targets[which], None if rows.weights is None else rows.weights[which])
+
+
+def dense(features: Any) -> Array:
+    cells: Array = features if isinstance(features, numpy.ndarray) else features.toarray()
+    return cells
 
 
 def joined(parts: Sequence[Rows]) -> Rows:

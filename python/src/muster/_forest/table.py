@@ -47,12 +47,16 @@ class Tree(NamedTuple):
 
     def predict(self, binning: Binning, bins: Array, rows: Array) -> Array:
         """For the rows with those numbers."""
-        from .loops.cells import find_leaves
-
-        leaves = numpy.zeros(len(rows), numpy.int64)
-        find_leaves(bins, rows, binning.columns, self.splits.copy(), leaves)
-        predictions: Array = binning.describe(self.sums)[1][leaves]
+        predictions: Array = binning.describe(self.sums)[1][leaves_of(self.splits, binning, bins, rows)]
         return predictions
+
+
+def leaves_of(splits: Array, binning: Binning, bins: Array, rows: Array) -> Array:
+    from .loops.cells import find_leaves
+
+    leaves = numpy.zeros(len(rows), numpy.int64)
+    find_leaves(bins, rows, binning.columns, splits.copy(), leaves)
+    return leaves
 
 
 class Table:

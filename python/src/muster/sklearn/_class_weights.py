@@ -6,16 +6,20 @@ from numbers import Real
 from typing import Any, Callable
 
 import numpy
-from sklearn.utils import compute_class_weight
 
 from .._forest.rows import Array
 
 
-def factors_for(class_weight: Any, classes: Array, totals: Callable[[], Array]) -> Array:
-    """`totals` gives each class's weight in the table."""
+def factors_for(class_weight: Any, classes: Array, all_classes: Array, totals: Callable[[], Array]) -> Array:
+    """For the table's classes, whose weights `totals` gives. After a warm start the model may have others too."""
     if isinstance(class_weight, dict):
-        factors: Array = compute_class_weight(class_weight, classes=classes, y=classes)
-        return factors
+        lacking = numpy.array([label not in class_weight for label in all_classes])
+        if lacking.any() and (~lacking).sum() < len(class_weight):  # As in scikit-learn, this is taken for a slip.
+            raise ValueError(
+                f"the classes {all_classes[lacking].tolist()} are not in class_weight, which names others that the"
+                " table lacks"
+            )
+        return numpy.array([class_weight.get(label, 1) for label in classes], float)
     own = totals()
     factors = numpy.divide(own.sum() / len(own), own, out=numpy.zeros(len(own)), where=own > 0)
     return numpy.array([float(f"{factor:.6g}") for factor in factors])  # The last bits depend on the table's cutting.

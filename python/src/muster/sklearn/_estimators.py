@@ -6,44 +6,46 @@ import copy
 import logging
 import math
 import warnings
+from collections.abc import Sequence
 from numbers import Integral
-from typing import TYPE_CHECKING, Any, ClassVar
+from typing import Any, ClassVar
 
 import numpy
-from sklearn import ensemble, metrics
+from scipy.sparse import issparse
+from sklearn import ensemble
 from sklearn.base import ClassifierMixin, RegressorMixin, is_classifier
-from sklearn.utils import check_random_state, check_scalar
+from sklearn.utils import assert_all_finite, check_random_state, check_scalar
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import _check_sample_weight, check_is_fitted, validate_data
 
 from .._forest.binning import LARGEST_TARGET, LARGEST_TOTAL_WEIGHT
 from .._forest.edges import MOST_BINS
 from .._forest.recipe import Recipe
-from .._forest.rows import Array, Rows
+from .._forest.rows import Rows
 from .._forest.summary import Summary
 from .._model.forest import Batch
 from .._run.run import Run
 from ._class_weights import check_class_weight
-from ._serving import ScoringFiles, Serving, names_of
-from ._training import Training, growth_for
-
-if TYPE_CHECKING:
-    from .._categories.ranks import Ranks
+from ._out_of_bag import ScoredOutOfBag
+from ._serving import ScoringFiles, Serving, names_of, own_class
+from ._training import Training
+from ._trees import compressed
+from ._warm_start import Earlier
 
 _log = logging.getLogger("muster")
 
 _OWN_PARAMETERS = ("growth", "max_bins", "run")
 #: Of all rows together, from which the importances come.
 _LARGEST_ERRORS = 1e300
-_OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
 
 
-class _Forest(Serving):
+class _Forest(ScoredOutOfBag, Serving):
     _plain: ClassVar[Any]
     _criteria: ClassVar[tuple[str, ...]]
     _draws_cuts: ClassVar[bool] = False
-    #: By the numbers of their features.
-    _categories: dict[int, Ranks]
+    #: The latest fit's sampling, and the seeds of all the trees that share it.
+    _sampled: tuple[str, frozenset[int]]
+    estimators_: Sequence[Any]
 
     def __init__(
         self,
@@ -60,6 +62,7 @@ class _Forest(Serving):
         oob_score: bool = False,
         n_jobs: int | None = None,
         random_state: Any = None,
+        warm_start: bool = False,
         max_samples: float | None = None,
         growth: str = "auto",
         max_bins: int = MOST_BINS,
@@ -86,6 +89,7 @@ class _Forest(Serving):
         self.oob_score = oob_score
         self.n_jobs = n_jobs
         self.random_state = random_state
+        self.warm_start = warm_start
         self.max_samples = max_samples
         self.growth = growth
         self.max_bins = max_bins
@@ -95,17 +99,20 @@ class _Forest(Serving):
         """Columns of text, and dictionaries, are categories.
 
         Args:
-            X: An array or a frame. Or else the fsspec URL of a Parquet or CSV file, of a folder or of a glob, or a
-                list of those. `y` and `sample_weight` then name columns.
+            X: An array, a sparse matrix or a frame. Or else the fsspec URL of a Parquet or CSV file, of a folder
+                or of a glob, or a list of those. `y` and `sample_weight` then name columns.
             features: The names of the columns to train on. By default it is all the others, but for a saved index.
             exclude: The names of columns to leave out.
         """
         self._check_parameters()
+        earlier = Earlier(self)
+        if self.n_estimators == len(earlier.trees):
+            warnings.warn("a warm start grows no trees unless n_estimators is raised", stacklevel=2)
+            if not self.oob_score or hasattr(self, "oob_score_"):
+                return self
         fitted = copy.copy(self)  # The earlier model stays whole until the new one is.
-        for name in _OUT_OF_BAG:
-            fitted.__dict__.pop(name, None)
-        fitted._fit(X, y, sample_weight, features, exclude)
-        fitted._batches = [Batch(len(fitted.estimators_), fitted._categories)]
+        fitted._forget_out_of_bag()
+        fitted._fit(earlier, X, y, sample_weight, features, exclude)
         self.__dict__ = fitted.__dict__
         return self
 
@@ -115,18 +122,23 @@ class _Forest(Serving):
         If any feature is a category, it is a pipeline that turns a frame into numbers, and ends in that forest.
         """
         forest = self._trees()
-        if self._categories:
+        if self._batches[0].categories:
             from ._pipeline import pipeline_of
 
-            return pipeline_of(forest, self.feature_names_in_.tolist(), self._categories)
+            return pipeline_of(forest, self.feature_names_in_.tolist(), self._batches_of(len(forest)))
         if hasattr(self, "feature_names_in_"):
             forest.feature_names_in_ = self.feature_names_in_
         return forest
 
     def __sklearn_tags__(self) -> Any:
         tags = super().__sklearn_tags__()
-        tags.input_tags.allow_nan = True
+        tags.input_tags.allow_nan = tags.input_tags.sparse = True
         return tags
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """A pickle of release 0.6.0 lacks the later parameters, and batches."""
+        batches = {"_batches": [Batch(len(state["estimators_"]), {})]} if "estimators_" in state else {}
+        super().__setstate__(vars(own_class(self)()) | batches | state)
 
     def _trees(self) -> Any:
         """As a plain forest that takes an array."""
@@ -162,8 +174,9 @@ class _Forest(Serving):
             raise ValueError(f"criterion must be one of {self._criteria}, not {self.criterion!r}")
         check_class_weight(getattr(self, "class_weight", None))
 
-    def _fit(self, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any) -> None:
-        seeds = tuple(check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators).tolist())
+    def _fit(self, earlier: Earlier, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any) -> None:
+        all_seeds = check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators)
+        seeds = tuple(all_seeds[len(earlier.trees) :].tolist())
         parameters = {
             **self.get_params(deep=False),
             "run": None,
@@ -173,40 +186,61 @@ class _Forest(Serving):
         }
         with Training(self.run, seeds, (self._plain.__name__, parameters)) as training, training.progress:
             if isinstance(y, str):
-                summary, categories = self._read(training, X, y, sample_weight, features, exclude)
+                summary, texts = self._read(training, earlier, X, y, sample_weight, features, exclude)
             else:
-                held, categories = self._validate(X, y, sample_weight, features, exclude)
+                held, texts = self._validate(earlier, X, y, sample_weight, features, exclude)
                 summary = training.hold(held)
             _check_sizes(summary)
-            self._categories = {}
-            if categories:
-                named = {feature: self.feature_names_in_[feature] for feature in categories}
-                self._categories = training.rank(named, getattr(self, "n_classes_", 0), list(categories.values()))
+            own_classes = getattr(self, "classes_", None)
+            classes: Any = None if own_classes is None else earlier.classes_with(own_classes)
+            categories = {}
+            if texts:
+                named = {feature: self.feature_names_in_[feature] for feature in texts}
+                categories = training.rank(named, getattr(self, "n_classes_", 0), list(texts.values()))
             if (class_weight := getattr(self, "class_weight", None)) is not None:
-                _check_sizes(summary := training.weigh(class_weight, self.classes_))
-            self.growth_ = growth = growth_for(summary) if self.growth == "auto" else self.growth
+                _check_sizes(summary := training.weigh(class_weight, self.classes_, classes))
+            self.growth_ = growth = training.usual_growth() if self.growth == "auto" else self.growth
             rows, width = summary.row_count, summary.feature_count
             _log.info("growing a forest by %s, on %d rows of %d features", growth, rows, width)
-            recipe, names = self._recipe(seeds, summary, growth), getattr(self, "feature_names_in_", range(width))
-            self.estimators_ = training.grow(recipe, growth, names, bool(self.oob_score))
+            recipe = self._recipe(seeds, summary, growth)._replace(categories=tuple(categories))
+            trees = training.grow(
+                recipe, growth, getattr(self, "feature_names_in_", range(width)), bool(self.oob_score)
+            )
+            self.estimators_ = earlier.joined(trees, own_classes, classes)
+            self._batches = earlier.batches_with(Batch(len(seeds), categories))
+            if classes is not None:
+                self.classes_, self.n_classes_ = classes, len(classes)
+            sampling = training.sampling(own_classes)
+            self._sampled = sampling, earlier.seeds_by_sampling(sampling).union(seeds)
             if self.oob_score:
-                self._score_out_of_bag(*training.out_of_bag(self.estimators_))
+                self._score_out_of_bag(training.out_of_bag(earlier.sampled(sampling, own_classes), trees), own_classes)
 
-    def _validate(self, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any) -> tuple[Rows, dict[int, Any]]:
+    def _validate(
+        self, earlier: Earlier, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any
+    ) -> tuple[Rows, dict[int, Any]]:
         """Also gives the categories' texts, by the numbers of their features."""
         texts: dict[int, Any] = {}
         if names := names_of(X):
             from .._lake.choice import Choice
             from ._frames import for_training
 
-            names, X, texts = for_training(X, names, Choice.of(features, exclude))
+            names, X, texts = for_training(X, names, Choice.of(*earlier.choice(features, exclude)))
         elif features is not None or exclude is not None:
             raise ValueError("features= and exclude= need files, or a data frame with named columns")
         X, y = validate_data(
-            self, X, y, dtype=numpy.float32, order=None if texts else "C", ensure_all_finite="allow-nan"
+            self,
+            X,
+            y,
+            accept_sparse="csr",
+            dtype=numpy.float32,
+            order=None if texts else "C",
+            ensure_all_finite="allow-nan",
         )
-        if names:
-            self.feature_names_in_ = numpy.array(names, object)
+        if issparse(X):
+            assert_all_finite(X := compressed(X), input_name="sparse X")
+        earlier.check(X.shape[1], names or None, texts)
+        if names or earlier.names is not None:
+            self.feature_names_in_ = numpy.array(names or earlier.names, object)
         if is_classifier(self):
             check_classification_targets(y)
             self.classes_, y = numpy.unique(y, return_inverse=True)
@@ -218,12 +252,13 @@ class _Forest(Serving):
         return Rows(X, y, sample_weight), texts
 
     def _read(
-        self, training: Training, source: Any, label: str, weight: Any, features: Any, exclude: Any
+        self, training: Training, earlier: Earlier, source: Any, label: str, weight: Any, features: Any, exclude: Any
     ) -> tuple[Summary, dict[int, Any]]:
         """Also gives the numbers of the features that are categories."""
         from .._forest.files import piece_bytes_for
         from .._lake import open_table
 
+        features, exclude = earlier.choice(features, exclude)
         table, pieces = open_table(
             source,
             label,
@@ -233,11 +268,13 @@ class _Forest(Serving):
             exclude=exclude,
             piece_bytes=piece_bytes_for(training.memory),
         )
+        categories = dict.fromkeys(map(table.features.index, table.categories))
+        earlier.check(len(table.features), table.features, categories)
         census = training.read(table, pieces, self.growth)
         self.feature_names_in_, self.n_features_in_ = numpy.array(table.features, object), len(table.features)
         if census.classes is not None:
             self.classes_, self.n_classes_ = census.classes, len(census.classes)
-        return census.summary, dict.fromkeys(map(table.features.index, table.categories))
+        return census.summary, categories
 
     def _recipe(self, seeds: tuple[int, ...], summary: Summary, growth: str) -> Recipe:
         # Levels count each copy of a row against the limits on samples.
@@ -265,9 +302,8 @@ class _Forest(Serving):
             self._sample_share(summary),
             self.criterion in ("entropy", "log_loss"),
             float(self.min_impurity_decrease),
-            tuple(self._categories),
-            self._draws_cuts,
-            float(self.min_weight_fraction_leaf),
+            draws_cuts=self._draws_cuts,
+            min_weight_fraction_leaf=float(self.min_weight_fraction_leaf),
         )
 
     def _sample_share(self, summary: Summary) -> float:
@@ -277,17 +313,6 @@ class _Forest(Serving):
         if int(self.max_samples) > max(rows, summary.row_count):
             raise ValueError(f"max_samples is {self.max_samples}, but the table has only {summary.row_count} rows")
         return min(1.0, int(self.max_samples) / rows)
-
-    def _score_out_of_bag(self, predictions: Array, targets: Array) -> None:
-        known = ~numpy.isnan(predictions[:, 0])
-        if not known.all():
-            warnings.warn(f"every tree drew {(~known).sum()} of the rows, which the score leaves out", stacklevel=4)
-        if is_classifier(self):
-            self.oob_decision_function_, guesses, score = predictions, predictions.argmax(1), metrics.accuracy_score
-        else:
-            self.oob_prediction_, guesses, score = predictions[:, 0], predictions[:, 0], metrics.r2_score
-        score = self.oob_score if callable(self.oob_score) else score
-        self.oob_score_ = score(targets[known], guesses[known]) if known.any() else math.nan
 
 
 def _check_sizes(summary: Summary) -> None:
@@ -326,6 +351,7 @@ class RandomForestClassifier(ScoringFiles, ClassifierMixin, _Forest):  # type: i
         oob_score: bool = False,
         n_jobs: int | None = None,
         random_state: Any = None,
+        warm_start: bool = False,
         class_weight: Any = None,
         max_samples: float | None = None,
         growth: str = "auto",
@@ -346,6 +372,7 @@ class RandomForestClassifier(ScoringFiles, ClassifierMixin, _Forest):  # type: i
             oob_score=oob_score,
             n_jobs=n_jobs,
             random_state=random_state,
+            warm_start=warm_start,
             max_samples=max_samples,
             growth=growth,
             max_bins=max_bins,

@@ -14,19 +14,38 @@ from sklearn.utils import check_array
 
 from .._categories.ranks import Ranks
 from .._categories.texts import PADDING
+from .._model.forest import Batch
+from ._trees import renumbered
 
 #: Only this type of NumPy's decodes bytes as UTF-8, and only from that release on.
 _TEXT = "T" if numpy.lib.NumpyVersion(numpy.__version__) >= "2.2.3" else "U"
 
 
-def pipeline_of(forest: Any, features: Sequence[str], categories: dict[int, Ranks]) -> Any:
+def pipeline_of(forest: Any, features: Sequence[str], batches: Sequence[Batch]) -> Any:
     """It takes a frame of pandas or polars. A `ColumnTransformer` could only be fitted on one."""
+    features, categories = _spread(forest, features, batches)
     columns: list[tuple[str, Any]] = []
     for category, numbers in groupby(range(len(features)), lambda feature: feature if feature in categories else None):
         names = [features[feature] for feature in numbers]
         steps = _for_numbers() if category is None else _for_texts(categories[category])
         columns.append((f"from-{len(columns)}", make_pipeline(FunctionTransformer(itemgetter(names)), *steps)))
     return Pipeline([("columns", FeatureUnion(columns)), ("forest", forest)])
+
+
+def _spread(forest: Any, features: Sequence[str], batches: Sequence[Batch]) -> tuple[list[str], dict[int, Ranks]]:
+    """Gives each later batch's categories further columns, and has the forest's trees use them."""
+    names, categories = list(features), dict(batches[0].categories)
+    numberings = [numpy.arange(len(features))] * batches[0].tree_count
+    for batch in batches[1:]:
+        numbers = numpy.arange(len(features))
+        for feature, ranks in batch.categories.items():
+            numbers[feature], categories[len(names)] = len(names), ranks
+            names.append(features[feature])
+        numberings += [numbers] * batch.tree_count
+    if batches[1:]:
+        forest.n_features_in_ = len(names)
+        forest.estimators_ = [renumbered(tree, own, len(names)) for tree, own in zip(forest.estimators_, numberings)]
+    return names, categories
 
 
 def _for_numbers() -> list[Any]:

@@ -71,7 +71,7 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         parameters = {name: _as_json(name, value) for name, value in self.get_params(deep=False).items()}
         del parameters["run"]
         attributes = {name: getattr(self, name) for name in _SAVED if hasattr(self, name)}
-        save(url, forest, {"class": _own_class(self).__name__, "parameters": parameters, "attributes": attributes})
+        save(url, forest, {"class": own_class(self).__name__, "parameters": parameters, "attributes": attributes})
 
     @property
     def feature_importances_(self) -> Any:
@@ -100,8 +100,8 @@ class Serving(BaseEstimator):  # type: ignore[misc]
             raise ValueError(f"predictions for the files of {os.fspath(X)} are written by predict_to(source, folder)")
         if batches[0].categories:
             raise ValueError(f"a model with categories needs a data frame with named columns, not {type(X).__name__}")
-        if issparse(X) and self.__sklearn_tags__().input_tags.sparse:  # Dense rows could be a million times as large.
-            plain = self.to_sklearn()
+        if issparse(X):  # Dense rows could be a million times as large.
+            plain, X = self.to_sklearn(), _trees.compressed(X)
             if walk is leaves_of:
                 return numpy.asarray(plain.apply(X))
             return numpy.asarray(plain.predict_proba(X) if is_classifier(self) else plain.predict(X)[:, None])
@@ -155,7 +155,6 @@ def loaded(url: str | os.PathLike[str], run: Run | None, classes: Sequence[Any])
     model._own_run()
     vars(model).update({name: own["attributes"][name] for name in _SAVED if name in own["attributes"]})
     model.n_features_in_, model._batches = outline.feature_count, list(outline.batches)
-    model._categories = outline.batches[0].categories
     if outline.features is not None:
         model.feature_names_in_ = numpy.array(outline.features, object)
     if outline.classes is not None:
@@ -171,7 +170,7 @@ def names_of(X: Any) -> list[str]:
     return names if all(isinstance(name, str) for name in names) else []
 
 
-def _own_class(model: Any) -> type:
+def own_class(model: Any) -> type:
     """A user's subclass is saved as the class that it extends."""
     return next(kind for kind in type(model).__mro__ if kind.__module__.startswith(f"{__package__}."))
 

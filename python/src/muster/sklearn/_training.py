@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import logging
 import math
 import tempfile
@@ -20,9 +21,9 @@ from .._forest.edges import Edges
 from .._forest.front import Front, key_of
 from .._forest.harvest import BYTES_OF_A_LEAF, Harvest, most_leaves, warn_if_absurd
 from .._forest.job import Job
-from .._forest.out_of_bag import Forest, out_of_bag, out_of_bag_in_parts
+from .._forest.out_of_bag import Forest, OutOfBag, Sums, Votes, score_in_parts, shelved
 from .._forest.recipe import Recipe
-from .._forest.rows import THREADS, Array, Lots, Rows, joined
+from .._forest.rows import THREADS, Array, Lots, Rows, dense, joined
 from .._forest.shelf import FolderShelf, Parcel, Shelf
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
 from .._forest.summary import Summary
@@ -52,10 +53,9 @@ _MOST_CELLS_FOR_THREAD = 200_000_000
 _BINS_FOR_A_CELL = 10
 #: On the shelf, beside its bins.
 _OTHER_BYTES_OF_A_ROW = 13
-
-
-def growth_for(summary: Summary) -> str:
-    return "levels" if summary.row_count * summary.feature_count > _MOST_CELLS_FOR_TREES else "trees"
+_CELLS_THAT_TELL_TABLES = 1 << 18
+#: Beyond so many cells for each that is stored, a sparse matrix's bins would take more room than it does, twice over.
+_MOST_CELLS_FOR_A_STORED_ONE = 16
 
 
 class Training(ExitStack):
@@ -67,12 +67,14 @@ class Training(ExitStack):
         self._run, self._crew, self._trees, self._parameters = run, Crew(run), len(seeds), (seeds, parameters)
         self.memory = USUAL_MEMORY if run is None else run.worker_memory
         self._held: Rows | None = None
+        self._factors: Array | None = None
         self.progress = FitProgress(self._trees)
         if run is not None:
             run._record.fit = self.progress
 
     def hold(self, rows: Rows) -> Summary:
         self._held, self._summary = rows, Summary.of(rows).rounded()
+        self._fingerprint = rows._replace(features=_some_cells(rows.features)).digest().hex()
         return self._summary
 
     def read(self, table: Table, pieces: Sequence[Piece], growth: str) -> Census:
@@ -83,7 +85,7 @@ class Training(ExitStack):
         foresees_levels = growth == "levels" or (growth == "auto" and is_large)
         self._seats = self._trees * foresees_levels
         self._census = Census(self._staff, table, pieces, self._seats, load_survey_loops if foresees_levels else None)
-        self._summary = self._census.summary
+        self._summary, self._fingerprint = self._census.summary, self._census.digest
         return self._census
 
     def rank(self, categories: dict[int, str], classes: int, texts: Sequence[Texts]) -> dict[int, Ranks]:
@@ -97,20 +99,28 @@ class Training(ExitStack):
             orders = orders_of(self._staff, key, census.bundles, self._seats, self._summary, classes, categories)
             census.bundles = [bundle._replace(orders=orders) for bundle in census.bundles]
         else:
+            self._fingerprint += b"".join(own.digest() for own in texts).hex()
             whole, here = Unranked(0, self._held, texts), Here(1)
             orders = orders_of(here, "", [whole], 0, self._summary, classes, categories)
             rows = whole.ranked(here.desk, orders, is_last_use=True)
             self._held = rows._replace(features=numpy.ascontiguousarray(rows.features))
         return {feature: Ranks.of(order) for feature, order in orders.by_feature.items()}
 
-    def weigh(self, class_weight: Any, classes: Array) -> Summary:
+    def weigh(self, class_weight: Any, classes: Array, all_classes: Array) -> Summary:
         """After `rank`, since a rare class's heavy rows would make a value's mean seem surer than it is."""
         if (held := self._held) is not None:
             totals = partial(numpy.bincount, held.targets, held.weights, len(classes))
-            return self.hold(held.weighed(factors_for(class_weight, classes, totals)))
-        self._census.weigh(factors_for(class_weight, classes, self._census.class_totals))
+            self._factors = factors_for(class_weight, classes, all_classes, totals)
+            return self.hold(held.weighed(self._factors))
+        self._factors = factors_for(class_weight, classes, all_classes, self._census.class_totals)
+        self._census.weigh(self._factors)
         self._summary = self._census.summary
         return self._summary
+
+    def usual_growth(self) -> str:
+        cells = self._summary.row_count * self._summary.feature_count
+        stored = cells if self._held is None else self._held.features.size  # A sparse matrix counts no others.
+        return "levels" if _MOST_CELLS_FOR_TREES < cells <= stored * _MOST_CELLS_FOR_A_STORED_ONE else "trees"
 
     def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
         """`names` are those of the features."""
@@ -119,15 +129,33 @@ class Training(ExitStack):
         _log.debug("grew the trees")
         return trees
 
-    def out_of_bag(self, trees: Sequence[Any]) -> tuple[Array, Array]:
-        """The rows' predictions, and their targets."""
+    def sampling(self, classes: Array | None) -> str:
+        """Once it has grown. It tells tables apart, and ways of drawing their rows, without reading all the cells."""
+        recipe = self._recipe
+        draws = recipe.bootstrap, recipe.least_weight, recipe.most_copies, recipe.sample_share
+        by_class = [own.tolist() for own in (classes, self._factors) if own is not None]
+        return hashlib.sha256(
+            repr((self._fingerprint, by_class, self._growth, recipe.max_bins, draws)).encode()
+        ).hexdigest()[:24]
+
+    def out_of_bag(self, earlier: Iterable[Any], trees: Sequence[Any]) -> OutOfBag:
+        """Of the trees that it has grown, and earlier ones of the same sampling."""
         self.progress.phase = "scoring out of bag"
-        if self._growth == "levels":
-            return out_of_bag_in_parts(self._staff, self._front.digest, self._forest, self._parts)
-        assert self._held is not None
-        features = numpy.ascontiguousarray(self._held.features)
-        predicting = [(tree.random_state, partial(_trees.predict, tree, features)) for tree in trees]
-        return out_of_bag(predicting, self._recipe.classes or 1, Lots.of(self._held, self._recipe)), self._held.targets
+        shape, origin = (self._summary.row_count, self._recipe.classes or 1), self._summary.lowest_target
+        if self._growth == "trees":
+            assert self._held is not None
+            features, lots = self._held.features, Lots.of(self._held, self._recipe)
+            predicting = ((own.random_state, partial(_trees.predict, own, features)) for own in chain(earlier, trees))
+            votes = Votes.of(predicting, shape[1], lots, self._held.targets)
+            return OutOfBag(Sums.of(votes, origin), *shape, [lambda: votes])
+        staff, forest = self._staff, self._forest
+        parcels, digest = shelved(staff, map(partial(_trees.on_bins, forest.binning), earlier))
+        forest = forest._replace(trees=[*parcels, *forest.trees])
+        sums, parcels_of_votes = score_in_parts(staff, f"{self._front.digest}-{digest}", forest, self._parts, origin)
+        found = OutOfBag(sums, *shape, [partial(staff.shelf.get, parcel) for parcel in parcels_of_votes])
+        if found.is_large and self._harvest.can_leave:
+            return found._replace(slices=list(map(self._harvest.leave, parcels_of_votes)), is_in_storage=True)
+        return found
 
     def _staff_for(self, table: object) -> Staff:
         return Here(THREADS) if self._run is None else self.enter_context(Job(self._run, (self._parameters, table)))
@@ -188,8 +216,8 @@ class Training(ExitStack):
         binning, mean = self._choose_binning(surveyors, names)
         self._parts = self._front.parts(binners, binning, with_out_of_bag)
         _log.debug("binned")
-        harvest = Harvest(self._staff.shelf)
-        grown = self._with_progress(map(harvest.take, self._grown(binning)))
+        self._harvest = harvest = Harvest(self._staff.shelf)
+        grown = self._with_progress(map(harvest.take, self._grown(binning) if recipe.seeds else ()))
         self._forest = Forest(binning, harvest.parcels, mean)
         self.push(lambda kind, _error, _trace: harvest.save_from_clearing() if kind is None else None)
         convert = partial(_trees.from_bins, recipe, binning, features, mean)
@@ -255,6 +283,10 @@ class Training(ExitStack):
         terms = self._recipe, binning, self._summary.row_count, [part.binned for part in self._parts]
         stage = Stage(f"trees-{self._front.digest}", grow_tree, terms, self._recipe.seeds, duplicates=True)
         return self._staff.parcels(stage)
+
+
+def _some_cells(features: Any) -> Array:
+    return dense(features[:: 1 + features.shape[0] * features.shape[1] // _CELLS_THAT_TELL_TABLES])
 
 
 def _grow_whole(_desk: Desk, job: _trees.WholeJob, seeds: Sequence[int]) -> list[Any]:

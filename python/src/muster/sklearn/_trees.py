@@ -9,10 +9,12 @@ from collections.abc import Iterator, Sequence
 from typing import Any, Callable, NamedTuple
 
 import numpy
+from scipy.sparse import csr_matrix, issparse
 from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor, ExtraTreeClassifier, ExtraTreeRegressor
 from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
 
 from .._forest.binning import Binning
+from .._forest.out_of_bag import EarlierTree
 from .._forest.pruning import pruned
 from .._forest.recipe import Recipe
 from .._forest.rows import THREADS, Array, Lots, Rows, power_of_two_above
@@ -38,14 +40,20 @@ class WholeJob(NamedTuple):
     def of(recipe: Recipe, rows: Rows) -> WholeJob:
         features = rows.features.shape[1]
         entries, tries = with_entries(recipe, features, further_entries(rows, recipe))
-        widened = rows if len(entries) == features else rows._replace(features=rows.features.take(entries, axis=1))
-        return WholeJob(recipe, widened, Lots.of(rows, recipe), entries, tries)
+        cells: Any = rows.features if len(entries) == features else rows.features.take(entries, axis=1)
+        return WholeJob(
+            recipe,
+            rows._replace(features=cells.tocsc() if issparse(cells) else cells),
+            Lots.of(rows, recipe),
+            entries,
+            tries,
+        )
 
 
 def grow_whole(job: WholeJob, seeds: Sequence[int]) -> list[Any]:
     recipe, rows, lots, entries, tries = job
     # scikit-learn's search for missing values refuses a read-only array, which a worker's shared one is.
-    features = numpy.require(rows.features, requirements="W")
+    features = rows.features if issparse(rows.features) else numpy.require(rows.features, requirements="W")
     # scikit-learn takes targets that differ by under 1e-8 for equal, and squares sums of weights.
     largest = float(abs(rows.targets).max(where=lots.copies > 0, initial=0))
     size = 1.0 if recipe.classes else min(1.0, power_of_two_above(largest))
@@ -58,6 +66,7 @@ def grow_whole(job: WholeJob, seeds: Sequence[int]) -> list[Any]:
         weights = (draws if draws.any() else lots.copies) * lots.weight_of_a_copy(rows.weights)
         tree = _unfitted(scaled, seed).fit(features, targets, weights / heaviest)
         tree.min_impurity_decrease = recipe.min_impurity_decrease
+        tree.max_features = tree.max_features_ = recipe.max_features
         tree.tree_.value[:] *= size
         tree.tree_.impurity[:] *= size * size
         tree.tree_.weighted_n_node_samples[:] *= heaviest
@@ -67,13 +76,27 @@ def grow_whole(job: WholeJob, seeds: Sequence[int]) -> list[Any]:
 
 def renumbered(tree: Any, numbers: Array, features: int) -> Any:
     """A copy for a table of so many features, among which its own have those numbers."""
-    state, other = tree.tree_.__getstate__(), copy.copy(tree)
-    nodes = state["nodes"].copy()
+    other, nodes = copy.copy(tree), as_plain(tree).nodes.copy()
     nodes["feature"] = numpy.where(nodes["feature"] < 0, TREE_UNDEFINED, numbers[nodes["feature"].clip(0)])
-    other.n_features_in_, other.tree_ = features, Tree(features, tree.tree_.n_classes, 1)
-    other.max_features = other.max_features_ = min(tree.max_features_, features)
-    other.tree_.__setstate__({**state, "nodes": nodes})
-    return other
+    return _filled(other, features, tree.tree_.max_depth, nodes, tree.tree_.value[:, 0])
+
+
+def with_classes(tree: Any, own: Any, classes: Array) -> Any:
+    """A tree of its own classes as one of those, which must include all that it predicts."""
+    if len(own) == len(classes):
+        return tree
+    plain, values = as_plain(tree), numpy.zeros((tree.tree_.node_count, len(classes)))
+    _, columns, own_columns = numpy.intersect1d(classes, own, return_indices=True)
+    values[:, columns] = plain.values[:, own_columns]
+    return _filled(copy.copy(tree), tree.n_features_in_, plain.depth, plain.nodes, values)
+
+
+def on_bins(binning: Binning, tree: Any) -> EarlierTree:
+    """Of a tree that was made from those bins."""
+    own = tree.tree_
+    columns = numpy.where(own.children_left < 0, -1, own.feature)
+    splits = [columns, binning.last_left_bins(columns, own.threshold), own.missing_go_to_left, own.children_left]
+    return EarlierTree(tree.random_state, numpy.column_stack(splits).astype(numpy.int32), own.value[:, 0])
 
 
 class _Unmade(Sequence[Any]):
@@ -112,7 +135,8 @@ class LazyTrees(UserList[Any]):
         return own["data"]
 
     def __len__(self) -> int:
-        return len(vars(self).get("_unmade") or self.data)
+        unmade = vars(self).get("_unmade")
+        return len(self.data if unmade is None else unmade)
 
     def __copy__(self) -> Any:
         return list(self)
@@ -139,6 +163,16 @@ def from_plain(forest: Any, features: int, plain: PlainTree) -> Any:
     for name in FIELDS:
         nodes[name] = plain.nodes[name]
     return _filled(tree, features, plain.depth, nodes, plain.values)
+
+
+def compressed(X: Any) -> Any:
+    """A sparse matrix in the one form that scikit-learn's trees take: with small indexes, sorted and not repeated."""
+    rows = X.tocsr()
+    rows = csr_matrix((rows.data, rows.indices, rows.indptr), rows.shape)  # It narrows the indexes if they allow it.
+    if not rows.has_canonical_format:
+        rows = rows.copy()
+        rows.sum_duplicates()
+    return rows
 
 
 def from_bins(recipe: Recipe, binning: Binning, features: int, mean: Array, grown: BinnedTree) -> Any:
