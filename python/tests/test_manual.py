@@ -38,8 +38,17 @@ def test_the_page_on_runs(run):
     assert output_of(python("-c", examples("docs/runs.md"))) == "[0.0, 1000000.0, 2000000.0]\n[0, 1, 4]\n"
 
 
-def test_the_page_on_forests(run):
+def test_the_guide_to_forests(run):
     output_of(python("-c", examples("docs/forests.md")))
+
+
+def test_the_reference_of_forests_has_the_workers_grow_scikit_learns_trees(run):
+    counting = """
+from muster._run import executor
+calls, submit = [], executor.Executor._submit
+executor.Executor._submit = lambda *given, **named: calls.append(1) or submit(*given, **named)
+"""
+    assert int(output_of(python("-c", counting + examples("docs/forest-reference.md") + "print(len(calls))"))) > 0
 
 
 def test_the_page_on_tasks(run):
