@@ -1,5 +1,8 @@
 import copy
+import os
 import pickle
+import subprocess
+import sys
 
 import numpy
 import pytest
@@ -7,7 +10,7 @@ from fitted_models import classifier, regressor, sales
 from numpy.testing import assert_array_equal
 
 from muster._model import forest
-from muster.sklearn import RandomForestClassifier, RandomForestRegressor
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor, load
 
 
 def rows(count, seed):
@@ -64,6 +67,29 @@ def test_lazy_trees_stay_unmade():
     assert len(model.predict(X)) == len(model.apply(X)) == 200
     assert len(model.feature_importances_) == 6
     assert "data" not in vars(model.estimators_)
+
+
+def test_importances_make_the_trees_only_once(monkeypatch):
+    model = RandomForestRegressor(3, growth="levels").fit(*rows(200, 0))
+    model.feature_importances_[:] = 0
+    monkeypatch.delattr("muster.sklearn._trees._filled")
+    assert model.feature_importances_.sum() == pytest.approx(1)
+
+
+@pytest.mark.skipif(not os.environ.get("MUSTER_PREVIOUS"), reason="MUSTER_PREVIOUS names no built checkout of 0.6.0")
+def test_a_pickle_of_the_previous_release_predicts_and_can_be_saved(tmp_path):
+    program = """
+import pickle, sys, numpy, muster.sklearn
+X = numpy.random.default_rng(0).random((50, 3))
+model = muster.sklearn.RandomForestClassifier(3).fit(X, X[:, 0] > 0.5)
+pickle.dump((model, X, model.predict_proba(X)), sys.stdout.buffer)
+"""
+    environment = {**os.environ, "PYTHONPATH": f"{os.environ['MUSTER_PREVIOUS']}/python/src"}
+    model, X, expected = pickle.loads(subprocess.check_output([sys.executable, "-Bc", program], env=environment))
+    model.save(tmp_path / "model")
+    for each in model, model.to_sklearn(), load(tmp_path / "model"):
+        assert_array_equal(each.predict_proba(X), expected)
+    assert len(model.set_params(n_estimators=5, warm_start=True).fit(X, X[:, 0] > 0.5).estimators_) == 5
 
 
 def test_bad_rows_are_refused():

@@ -1,9 +1,6 @@
 """A warm start adds trees, from the same table or from another."""
 
-import os
 import pickle
-import subprocess
-import sys
 import uuid
 
 import numpy
@@ -81,7 +78,8 @@ def test_each_batch_keeps_its_own_edges_and_orders_through_saves_and_pipelines(t
         model.save(tmp_path / "model")
         model = load(tmp_path / "model") if number == 1 else model
     for predicting in model, model.to_sklearn(), load(tmp_path / "model"), pickle.loads(pickle.dumps(model)):
-        numpy.testing.assert_allclose(answers(predicting, new), sum(alone) / 6, atol=1e-12)
+        numpy.testing.assert_array_equal(answers(predicting, new), answers(model, new))
+    numpy.testing.assert_allclose(answers(model, new), sum(alone) / 6, atol=1e-12)
     assert model.feature_importances_.shape == (3,)
     assert (model.apply(new) == model.to_sklearn()[-1].apply(model.to_sklearn()[0].transform(new))).all()
 
@@ -145,16 +143,3 @@ def test_workers_add_the_trees_that_this_process_would(cluster, tmp_path, growth
                 model.set_params(n_estimators=trees).fit(tmp_path / str(number), "grade", exclude=["sold"])
             found.append((answers(model, day(2)).tolist(), model.oob_score_))
     assert found[0] == found[1]
-
-
-@pytest.mark.skipif("MUSTER_PREVIOUS" not in os.environ, reason="MUSTER_PREVIOUS names no checkout of 0.6.0")
-def test_a_pickle_of_the_previous_release_predicts_and_takes_more_trees():
-    program = """
-import pickle, sys, muster.sklearn, numpy
-X = numpy.arange(100.0)[:, None]
-model = muster.sklearn.RandomForestClassifier(30, oob_score=True, random_state=0).fit(X, X[:, 0] > 50)
-pickle.dump((model, X, model.predict_proba(X)), sys.stdout.buffer)"""
-    variables = {**os.environ, "PYTHONPATH": f"{os.environ['MUSTER_PREVIOUS']}/python/src"}
-    model, X, expected = pickle.loads(subprocess.check_output([sys.executable, "-c", program], env=variables))
-    assert (model.predict_proba(X).tolist(), model.oob_decision_function_.shape) == (expected.tolist(), (100, 2))
-    assert len(model.set_params(n_estimators=32, warm_start=True).fit(X, X[:, 0] > 50).estimators_) == 32

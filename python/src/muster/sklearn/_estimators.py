@@ -27,7 +27,7 @@ from .._model.forest import Batch
 from .._run.run import Run
 from ._class_weights import check_class_weight
 from ._out_of_bag import ScoredOutOfBag
-from ._serving import ScoringFiles, Serving, names_of, own_class
+from ._serving import ScoringFiles, Serving, names_of
 from ._training import Training
 from ._trees import compressed
 from ._warm_start import Earlier
@@ -134,11 +134,6 @@ class _Forest(ScoredOutOfBag, Serving):
         tags = super().__sklearn_tags__()
         tags.input_tags.allow_nan = tags.input_tags.sparse = True
         return tags
-
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        """A pickle of release 0.6.0 lacks the later parameters, and batches."""
-        batches = {"_batches": [Batch(len(state["estimators_"]), {})]} if "estimators_" in state else {}
-        super().__setstate__(vars(own_class(self)()) | batches | state)
 
     def _trees(self) -> Any:
         """As a plain forest that takes an array."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import inspect
 import os
 import weakref
 from collections.abc import Sequence
@@ -26,6 +27,7 @@ _SAVED = ("growth_", "oob_score_")
 
 #: Each estimator's forest, and the trees that it was made of. Predicting must not change an estimator.
 _forests: weakref.WeakKeyDictionary[Any, tuple[Any, Forest]] = weakref.WeakKeyDictionary()
+_importances: weakref.WeakKeyDictionary[Forest, Array] = weakref.WeakKeyDictionary()
 
 
 class ScoringFiles:
@@ -71,17 +73,27 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         parameters = {name: _as_json(name, value) for name, value in self.get_params(deep=False).items()}
         del parameters["run"]
         attributes = {name: getattr(self, name) for name in _SAVED if hasattr(self, name)}
-        save(url, forest, {"class": own_class(self).__name__, "parameters": parameters, "attributes": attributes})
+        save(url, forest, {"class": _own_class(self).__name__, "parameters": parameters, "attributes": attributes})
 
     @property
     def feature_importances_(self) -> Any:
         """As scikit-learn's, but it keeps no tree."""
-        check_is_fitted(self, "estimators_")
-        each = [tree.feature_importances_ for tree in _trees.snapshot(self.estimators_) if tree.tree_.node_count > 1]
-        if not each:
-            return numpy.zeros(self.n_features_in_)
-        means = numpy.mean(each, axis=0)
-        return means / means.sum()
+        forest = self._forest()
+        if forest not in _importances:
+            trees = _trees.snapshot(self.estimators_)
+            each = [tree.feature_importances_ for tree in trees if tree.tree_.node_count > 1]
+            means = numpy.mean(each, axis=0) if each else numpy.zeros(self.n_features_in_)
+            _importances[forest] = means / means.sum() if each else means
+        return _importances[forest].copy()
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """A pickle of release 0.6.0 lacks some parameters, and the batches."""
+        if "_batches" not in state:
+            defaults = inspect.signature(type(self).__init__).parameters.items()
+            state = {**{name: own.default for name, own in defaults if own.default is not own.empty}, **state}
+            if "estimators_" in state:
+                state["_batches"] = [Batch(len(state["estimators_"]), {})]
+        super().__setstate__(state)
 
     def _means(self, X: Any) -> Array:
         return self._walked(means_of, X)
@@ -170,7 +182,7 @@ def names_of(X: Any) -> list[str]:
     return names if all(isinstance(name, str) for name in names) else []
 
 
-def own_class(model: Any) -> type:
+def _own_class(model: Any) -> type:
     """A user's subclass is saved as the class that it extends."""
     return next(kind for kind in type(model).__mro__ if kind.__module__.startswith(f"{__package__}."))
 
