@@ -6,6 +6,7 @@ import shutil
 import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import fsspec
 import numpy
@@ -203,6 +204,29 @@ def test_labels_are_matched_with_classes_as_a_fit_would(classes, written, tmp_pa
     table = pandas.DataFrame({"x": [0, 1, 1, 1], "y": numpy.tile(written, 2)})
     table.to_csv(tmp_path / "new") if isinstance(written[0], str) else table.to_parquet(tmp_path / "new")
     assert model.score(tmp_path / "new", "y") == 0.75
+
+
+@pytest.mark.parametrize("values", [[False, True], numpy.array([0.1, 0.7], "f4"), [10**15, 2 * 10**15]], ids=str)
+def test_a_category_that_is_no_text_is_spelt_as_in_a_frame(values, tmp_path):
+    table = pandas.DataFrame({"x": pandas.Categorical(numpy.tile(values, 20)), "y": [0, 1] * 20})
+    model = RandomForestClassifier(3, random_state=0).fit(table[["x"]], table.y)
+    (table.astype({"x": float}) if values[0] > 1 else table).to_parquet(tmp_path / "new")
+    assert model.score(tmp_path / "new", "y") == 1
+
+
+def test_kept_columns_may_have_any_type(tmp_path):
+    others = {
+        "time": pandas.date_range("2027", periods=2, tz="Asia/Tokyo"),
+        "month": pandas.period_range("2027", periods=2, freq="M"),
+        "money": [Decimal("1.50"), None],
+        "bytes": [b"\xff", b""],
+        "a.b": [{"a": "x"}, {"a": "y"}],
+        "tags": [["x"], []],
+    }
+    sales(2).assign(**others).to_parquet(tmp_path / "new")
+    regressor().predict_to(tmp_path / "new", tmp_path / "out", keep=list(others))
+    written, given = (pyarrow.parquet.read_table(tmp_path / name) for name in ("out", "new"))
+    assert written.select(list(others)).equals(given.select(list(others)))
 
 
 @pytest.mark.parametrize("targets", [[0.1] * 6, [1e9, 1e9 + 1, 1e9 + 2, 1e9, 1e9, 1e9 + 3]])

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, NoReturn
 import numpy
 import pyarrow
 
-from .arrays import Array, as_array
+from .arrays import Array, as_array, as_texts
 from .labels import MISSING, Labels
 from .written import UNDECLARED, numbers_in
 
@@ -44,6 +44,13 @@ def kind_of(field: Any) -> str:
     if _kinds.is_dictionary(field.type) or is_text(field.type):
         return "text"
     return "number" if _is_number(field.type) else str(field.type)
+
+
+def _as_python_spells(column: Any) -> tuple[Any, Array]:
+    """A model knows truths and floats by the spelling that they have in a data frame, which is not Arrow's."""
+    column = column if _kinds.is_boolean(column.type) else column.cast(pyarrow.float64())
+    encoded = column.combine_chunks().dictionary_encode()
+    return as_texts(list(map(str, encoded.dictionary.to_pylist()))), as_array(encoded.indices, numpy.int32, -1)
 
 
 class Cells(NamedTuple):
@@ -92,6 +99,8 @@ class Cells(NamedTuple):
     def texts(self, name: str) -> tuple[Any, Array]:
         """The values of a category, and which each row has, or -1 for a gap. A value may repeat, or have no row."""
         column = self.arrow[name]
+        if self.is_settled and (_kinds.is_boolean(column.type) or _kinds.is_floating(column.type)):
+            return _as_python_spells(column)
         if not _kinds.is_dictionary(column.type):
             column = self._as_text(column, name).dictionary_encode()
         column = column.combine_chunks()
