@@ -20,7 +20,7 @@ import muster.worker
 from muster._forest import files, front, harvest, out_of_bag, retries, staff, table
 from muster._lake import Table
 from muster._run import storage
-from muster.sklearn import RandomForestRegressor, _training
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
 
 @pytest.fixture(scope="module")
@@ -54,6 +54,16 @@ def test_a_worker_reads_a_piece_again_only_if_it_has_no_room_to_hold_it(
     with on_threads(worker_memory=memory) as night:
         assert fitted(lake, night) == expected
     assert (min(reads.values()), max(reads.values())) == (1, most_reads)
+
+
+def test_class_weight_costs_no_further_read(tmp_path, monkeypatch):
+    rows = pandas.DataFrame({"x": range(90), "y": numpy.arange(90) % 9 // 4})
+    rows.to_parquet(tmp_path / "0")
+    forest = RandomForestClassifier(3, class_weight={0: 0, 1: 0.1, 2: 7}, growth="levels", random_state=0)
+    expected = nodes_of(forest.fit(rows[["x"]], rows.y))
+    monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
+    reads = counted(monkeypatch, Table, "read")
+    assert (nodes_of(forest.fit(tmp_path, "y")), reads[None]) == (expected, 3)
 
 
 def test_small_files_share_a_task_and_a_large_one_is_cut(run, lake, monkeypatch):

@@ -136,7 +136,10 @@ class Census:
 
     def weigh(self, factors: Array) -> None:
         self.bundles = [bundle._replace(factors=factors) for bundle in self.bundles]
-        self.summary = Summary.together(list(filter(None, self._over_bundles("weigh", _summary, None)))).rounded()
+        if self.bundles[0].table.weight is None:
+            self.summary = self.summary.weighed(factors).rounded()
+        else:
+            self.summary = Summary.together(list(filter(None, self._over_bundles("weigh", _summary, None)))).rounded()
 
     def _over_bundles(self, name: str, body: Callable[[Desk, Any, FileBundle], Any], terms: object) -> Iterator[Any]:
         bundles = [bundle._replace(orders=None) for bundle in self.bundles]

@@ -84,6 +84,17 @@ class Summary(NamedTuple):
         fraction, exponent = math.frexp(self.total_weight)
         return self._replace(total_weight=float(numpy.ldexp(numpy.rint(fraction * 2**40), exponent - 40)))
 
+    def weighed(self, factors: Array) -> Summary:
+        """Of rows that had no weights, given one for each class."""
+        strata = Counter({own: count for own, count in self.strata.items() if factors[own] > 0})
+        return self._replace(
+            total_weight=float(sum(factors[own] * count for own, count in sorted(strata.items()))),
+            lightest_weight=float(min(factors[list(strata)], default=math.inf)),
+            lowest_target=float(min(strata, default=math.inf)),
+            highest_target=float(max(strata, default=-math.inf)),
+            strata=strata,
+        )
+
     def renumbered(self, class_numbers: Array) -> Summary:
         strata: Counter[int] = Counter()
         for own, count in self.strata.items():
