@@ -189,6 +189,25 @@ def test_a_worker_that_is_stuck_in_a_chore_holds_up_only_that_tree(run, lake, ex
         assert fitted(lake, night) == expected
 
 
+@pytest.mark.parametrize("holders", [1, 2])
+@pytest.mark.parametrize("step", [(tops.Census, "sums_in"), (subtrees, "move"), (subtrees, "grow")])
+def test_another_does_a_chore_whose_worker_stays_stuck(run, lake, monkeypatch, step, holders):
+    expected = fitted(lake, trees=1)
+    lay_out(monkeypatch, layout_of(2, places=2, holders=holders, pack_rows=15_000))
+    monkeypatch.setattr(captains, "_LOOK_EVERY_SECONDS", 0.05)
+    monkeypatch.setattr(captains, "_LEAST_PATIENCE_SECONDS", 0.1)
+    first, take_step, reported = threading.Lock(), getattr(*step), counted(monkeypatch, Board, "report")
+
+    def stuck_once(*arguments):
+        if first.acquire(blocking=False):
+            eventually(lambda: reported)
+        return take_step(*arguments)
+
+    monkeypatch.setattr(*step, stuck_once)
+    with on_threads(2 * holders) as night:
+        assert fitted(lake, night, trees=1) == expected
+
+
 def test_workers_that_have_time_for_one_chore_each_finish_the_forest(run, lake, monkeypatch):
     expected = fitted(lake, trees=1)
     lay_out(monkeypatch, layout_of(2, places=2, pack_rows=15_000))

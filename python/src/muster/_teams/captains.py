@@ -5,7 +5,7 @@ from __future__ import annotations
 import logging
 import pickle
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Callable
 
 import numpy
@@ -13,6 +13,8 @@ import numpy
 from .._errors import DidNotHappenError, MusterError, Status
 from .._forest.loops.layout import Array
 from .._forest.shelf import LostError, Parcel
+from .._handle import Blocking
+from .._objects import Queue
 from .._run.board import patiently
 from .._run.threads import map_on_threads
 from .board import COUNT, MOVE, PACK, PERMITS, Board, Step
@@ -25,6 +27,10 @@ from .tops import Outline, Pass
 _MOST_DECIDED_BYTES = 4 << 10
 _LOOK_EVERY_SECONDS = 1.0
 _CALLS_AT_ONCE, _ITEMS_OF_A_CALL = 16, 64
+#: A chore is late once its step has taken so many times as long as the others needed, and at least so many seconds.
+_LATE_AT_TIMES, _LEAST_PATIENCE_SECONDS = 3, 10.0
+#: While none is done.
+_FIRST_PATIENCE_SECONDS = 60.0
 
 
 class _Overtaken(Exception):
@@ -51,6 +57,28 @@ def lead(board: Board, plan: Plan, line: int, check: Callable[[], None]) -> None
         patiently(board.notes(batch).delete)
         batch += plan.layout.lines
     patiently(board.finished.count_down, line)
+
+
+class _Patience:
+    """Tells when to post a step's last chores again, in case their workers live but are stuck."""
+
+    def __init__(self, parties: int) -> None:
+        self._start, self._missing, self._seconds = time.monotonic(), parties, _FIRST_PATIENCE_SECONDS
+        self._heads: dict[int, object] = {}
+        self.repeats = 0
+
+    def late_among(self, missing: Sequence[int]) -> Sequence[int]:
+        waited = time.monotonic() - self._start
+        is_late = len(missing) == self._missing and waited > self._seconds
+        if is_late or len(missing) != self._missing:
+            self._missing, self._seconds = len(missing), max(_LEAST_PATIENCE_SECONDS, _LATE_AT_TIMES * waited)
+        self.repeats += is_late
+        return missing if is_late else ()
+
+    def is_stuck(self, party: int, head: object) -> bool:
+        """Given the first item that waits in a late chore's queue. It may just be far back in one that moves."""
+        before, self._heads[party] = self._heads.get(party), head
+        return head in (None, before)
 
 
 class _Captain:
@@ -124,26 +152,38 @@ class _Captain:
                 patiently(totals.delete)
                 raise DidNotHappenError(Status.FULL, error.message) from None
 
+        patience = _Patience(step.parties)
         while (found := patiently(total)) is None:
             self._check()
             self._require_lead(step)
+            late = patience.late_among(patiently(totals.status)["missing"] or range(step.parties))
+            stuck = [own for own in late if patience.is_stuck(own, patiently(self._queue_of(step, own).peek))]
+            self._put(step, stuck, packs, for_anyone=self._layout.holders == 1 or patience.repeats > 1)
         name, seconds = f"{step.kind}-{step.number}", time.monotonic() - start
         logging.getLogger("muster").debug("batch %d: %s took %.3f s", self._batch, name, seconds)
         return numpy.asarray(found)
 
     def _post(self, step: Step, terms: object, packs: Sequence[Pack]) -> None:
-        def put(place: int) -> None:
-            shares = range(place, self._layout.shares, self._layout.places)
-            patiently(self._board.chores(step.kind, place).put_all, [[*step, share, b""] for share in shares])
-
         patiently(self._notes.set, step.key("terms"), self._board.shelf.put(terms))
-        if step.kind == PACK:
-            items = [[*step, party, pickle.dumps(pack)] for party, pack in enumerate(packs)]
-            for first in range(0, len(items), _ITEMS_OF_A_CALL):
-                patiently(self._board.packs.put_all, items[first:][:_ITEMS_OF_A_CALL])
-        else:
-            map_on_threads("muster-forest", _CALLS_AT_ONCE, put, range(self._layout.places))
+        self._put(step, range(step.parties), packs)
         patiently(self._notes.set, step.key("posted"), True)
+
+    def _queue_of(self, step: Step, party: int) -> Queue[Blocking]:
+        return self._board.packs if step.kind == PACK else self._board.chores(step.kind, party % self._layout.places)
+
+    def _put(self, step: Step, parties: Iterable[int], packs: Sequence[Pack], for_anyone: bool = False) -> None:
+        by_name: dict[str, tuple[Queue[Blocking], list[object]]] = {}
+        for party in parties:
+            queue = self._board.packs if for_anyone else self._queue_of(step, party)
+            item = [*step, party, pickle.dumps(packs[party]) if packs else b""]
+            by_name.setdefault(queue.name, (queue, []))[1].append(item)
+
+        def put(name: str) -> None:
+            queue, items = by_name[name]
+            for first in range(0, len(items), _ITEMS_OF_A_CALL):
+                patiently(queue.put_all, items[first:][:_ITEMS_OF_A_CALL])
+
+        map_on_threads("muster-forest", _CALLS_AT_ONCE, put, by_name)
 
     def _send_visitors(self, kind: str) -> None:
         """To the places that have chores and no worker. There are none while each place's first seat is taken."""

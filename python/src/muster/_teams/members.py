@@ -23,7 +23,9 @@ from .captains import lead
 from .chores import Chores
 from .plan import Plan
 
-_LOOK_EVERY_SECONDS, _LONGEST_WAIT_SECONDS = 2.0, 10.0
+_LOOK_EVERY_SECONDS, _LONGEST_WAIT_SECONDS = 1.0, 10.0
+#: Of all workers together, at whether they are still wanted.
+_LOOKS_A_SECOND = 500
 
 
 class _Left(Exception):
@@ -66,7 +68,7 @@ class _Member:
         self._ends_at = time.monotonic() + worker.seconds_left()
         #: From when on it begins nothing.
         self._leaves_at = math.inf
-        self._is_stopped = False
+        self._stopped, self._is_finished = threading.Event(), False
 
     def clear_if_ended(self) -> None:
         if self._line is not None or self._chores.was_late:
@@ -89,38 +91,56 @@ class _Member:
             self._start("captain", board.lines, self._lead),
             self._start("visit", board.visits, self._visit),
         ]
-        is_finished = False
+        self._on_thread("watch", self._watch)
         try:
-            while not is_finished and self._seconds_left() and shift.is_wanted():
-                limit = min(_LOOK_EVERY_SECONDS, self._seconds_left())
-                is_finished = patiently(partial(board.finished.wait, limit=limit))
+            while self._seconds_left():
+                self._stopped.wait(min(_LOOK_EVERY_SECONDS, self._seconds_left()))
         finally:
-            self._is_stopped = True
+            self._stopped.set()
         for busy in lanes:  # An idle one ends with its wait.
             with busy:
                 pass
         if self._errors:
             raise self._errors[0]
-        return is_finished
+        return self._is_finished
+
+    def _watch(self) -> None:
+        seats = self._plan.layout.places * self._plan.layout.holders
+        wait = partial(self._board.finished.wait, limit=max(_LOOK_EVERY_SECONDS, seats / _LOOKS_A_SECOND))
+        while not self._is_finished and self._seconds_left() and self._shift.is_wanted():
+            self._is_finished = patiently(wait)
 
     def _start(self, name: str, queue: Queue[Blocking], body: Callable[[Any], None]) -> threading.Lock:
         """The lock is held while the lane has an item."""
 
-        def run() -> None:
-            try:
-                while self._seconds_left():
-                    delivery = self._next(queue, _LONGEST_WAIT_SECONDS)
-                    with busy:
-                        self._handle(delivery, body)
-            except _Left:
-                pass
-            except BaseException as error:
-                self._errors.append(error)
-                self._is_stopped = True
+        def lane() -> None:
+            while self._seconds_left():
+                delivery = self._next(queue, _LONGEST_WAIT_SECONDS)
+                with busy, self._stopping_at_error():
+                    self._handle(delivery, body)
 
         busy = threading.Lock()
-        threading.Thread(target=run, name=f"muster-forest-{name}", daemon=True).start()
+        self._on_thread(name, lane)
         return busy
+
+    def _on_thread(self, name: str, body: Callable[[], None]) -> None:
+        """When one ends, all do."""
+
+        def run() -> None:
+            with self._stopping_at_error():
+                body()
+            self._stopped.set()
+
+        threading.Thread(target=run, name=f"muster-forest-{name}", daemon=True).start()
+
+    @contextmanager
+    def _stopping_at_error(self) -> Iterator[None]:
+        try:
+            with suppress(_Left):
+                yield
+        except BaseException as error:
+            self._errors.append(error)
+            self._stopped.set()
 
     def _next(self, queue: Queue[Blocking], limit: float) -> Delivery:
         return patiently(lambda: queue.receive(limit=min(limit, self._seconds_left())))
@@ -155,7 +175,7 @@ class _Member:
                         self._handle(delivery, self._do)
 
     def _seconds_left(self) -> float:
-        return 0 if self._is_stopped else max(0, self._leaves_at - time.monotonic())
+        return 0 if self._stopped.is_set() else max(0, self._leaves_at - time.monotonic())
 
     def _check(self) -> None:
         if not self._seconds_left():
