@@ -70,6 +70,7 @@ bug whose cause teaches something, and an index by cause.
 - [A fit as stages of tasks, in one long call for each worker](forest-stages.md)
 - [Teams and subtrees, for tables that no worker holds](forest-teams.md)
 - [Forests on many machines](forests-on-many-machines.md)
+- [A manual that can be read, and a reference that stays current](manual.md)
 
 ## Small calls and rounds
 
@@ -203,6 +204,7 @@ bug whose cause teaches something, and an index by cause.
 - [An independent check of depth-first forests, batched calls, and the late fixes for wrong answers](checking-depth-first-and-batches.md)
 - [An independent check of lakes, categories and the executor](checking-lakes-and-calls.md)
 - [Checking wills, teams, many items and tenants](checking-wills-and-tenants.md)
+- [An independent check of five replicas, and of runs' records](checking-five-replicas.md)
 
 ## The code and the manual
 
