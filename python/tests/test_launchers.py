@@ -32,6 +32,7 @@ from test_manual import examples
 import muster
 import muster.worker
 from muster._fleet import launched, pace
+from muster.launch import _aws_lambda, _lambda_client, _lambda_helpers
 
 PAGE = (ROOT / "docs/platforms.md").read_text(encoding="utf-8")
 SECRET = "s3cr3t 'x' \"y\" $(touch oops) `touch oops`\n$HOME"
@@ -123,6 +124,26 @@ def test_lambda_runs_a_fleet_though_it_throttles(name, aws):
         assert len(list(night.executor.map(meet(3), range(3)))) == 3
     assert not aws.to_throttle
     assert len({event["ticket"] for event in aws.events}) == len(aws.events) == 3
+
+
+def test_helpers_invoke_a_large_fleet_pass_refusals_on_and_then_end(name, aws, monkeypatch, caplog):
+    is_over, by_driver = threading.Event(), []
+    monkeypatch.setattr(_aws_lambda, "own_cores", lambda: 2)
+    monkeypatch.setattr(_aws_lambda, "invoke", lambda _client, _function, how, _event: by_driver.append(how))
+    monkeypatch.setattr(_lambda_helpers, "time", SimpleNamespace(sleep=lambda _: is_over.wait(120)))
+    launcher = muster.launch.aws_lambda("muster-worker")
+    launcher.expect(6000)
+    eventually(lambda: launcher._helpers._idle_lines.qsize() == _lambda_client.CONNECTIONS)
+    aws.to_throttle += ["Rate exceeded"] * 5
+    with muster.Run(name, 3, launch=launcher) as night:
+        assert len(list(night.executor.map(meet(3), range(3)))) == 3
+    assert len({event["ticket"] for event in aws.events}) == len(aws.events) == 3
+    assert "Rate exceeded" in caplog.text
+    assert "Event" not in by_driver
+    is_over.set()
+    eventually(lambda: not launcher._helpers._alive.locked())
+    launcher({})
+    assert by_driver[-1] == "Event"
 
 
 def test_lambda_names_a_missing_function(name, aws):

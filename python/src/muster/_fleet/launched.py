@@ -30,6 +30,10 @@ _MOST_FALSE_STARTS = 3
 _SECONDS_TO_ANSWER = 0.25
 _SHORTEST_GAP_BETWEEN_LOOKS = 1.0
 _LONGEST_GAP_BETWEEN_LOOKS = 30.0
+#: Listing the tickets takes about a twentieth of this for each, so a large fleet's arrival cannot keep the driver busy.
+_GAP_FOR_EACH_LISTED_TICKET = 50e-6
+#: A fleet that lacks more at once is likely to need all its workers, though their calls are still being submitted.
+_WAVE = 100
 #: How long launches of which nothing can be learned may bring no worker.
 _SECONDS_IN_THE_DARK = 24 * 3600
 
@@ -75,7 +79,7 @@ class LaunchedFleet:
         self._requests = Requests(self._launcher)
         self._chores = Senders(2)
         self._is_looking = False
-        self._looked_at = self._asked_at = -math.inf
+        self._looked_at = self._listed_at = self._asked_at = -math.inf
         #: When a worker last came or was at work, or none was needed.
         self._content_at = time.monotonic()
         self._warns_after = pace.SECONDS_TO_COME
@@ -120,8 +124,10 @@ class LaunchedFleet:
 
     def _note_arrivals(self, must_list: bool) -> None:
         arrivals = self._board.patiently(self._board.arrivals.get)
-        if arrivals == self._arrivals and not must_list:
+        is_too_soon = time.monotonic() < self._listed_at + _GAP_FOR_EACH_LISTED_TICKET * len(self._coming)
+        if (arrivals == self._arrivals or is_too_soon) and not must_list:
             return
+        self._listed_at = time.monotonic()
         awaited = set(self._board.patiently(self._board.launches.keys)) if self._coming else set()
         come = [self._coming.pop(ticket) for ticket in list(self._coming) if ticket not in awaited]
         if come or arrivals != self._arrivals:
@@ -240,6 +246,7 @@ class LaunchedFleet:
         recent = takewhile(lambda launch: launch.asked_at > now - _SECONDS_TO_ANSWER, reversed(self._coming.values()))
         room = self._window.size - sum(not launch.is_accepted for launch in recent)
         if (workers := min(lacking - len(self._coming), room)) > 0:
+            self._launcher.expect(self._workers - self._working - len(self._coming) if workers > _WAVE else workers)
             self._ask_for(workers)
 
     def _ask_for(self, workers: int) -> None:

@@ -50,6 +50,9 @@ class Launcher(ABC):
     #: Whether `failures` tries a worker out, which tells nothing new while others come or work.
     looks_by_starting_one = False
 
+    def expect(self, launches: int) -> None:  # noqa: B027
+        """About so many are to be asked for soon."""
+
     @abstractmethod
     def start(self, event: Event, request: str, count: int) -> None:
         """Asks for workers, and raises if the platform refuses. Each one's event gets its ticket, from index 0 on."""

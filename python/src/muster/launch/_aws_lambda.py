@@ -2,14 +2,18 @@
 
 from __future__ import annotations
 
-import json
 from collections.abc import Collection
 from typing import Any
 
 from .._fleet import Event
+from .._fleet.cores import own_cores
 from .._fleet.launcher import Cause, Launcher, with_ticket
+from ._lambda_client import invoke, new_client, new_session
+from ._lambda_helpers import Helpers
 
-_CONNECTIONS = 32
+#: A helper's start takes about as much CPU as this many invocations.
+_LAUNCHES_FOR_EACH_HELPER = 500
+_MOST_HELPERS = 8
 #: Lambda keeps an event that meets one of these in its queue.
 _PASSING = {"EC2ThrottledException", "ServiceException", "TooManyRequestsException"}
 
@@ -23,38 +27,39 @@ def aws_lambda(function: str, *, client: Any = None) -> Launcher:
     """
     if not isinstance(function, str) or not function:
         raise TypeError(f"aws_lambda needs a function's name or ARN, not {function!r}")
-    return _Lambda(function, _client_for(function) if client is None else client)
-
-
-def _client_for(function: str) -> Any:
-    try:
-        import botocore.config
-        import botocore.session
-    except ModuleNotFoundError as error:
-        raise ImportError("muster.launch.aws_lambda needs botocore: install the extra muster[aws]") from error
+    if client is not None:
+        return _Lambda(function, client, None)
+    session = new_session()
     region = function.split(":")[3] if function.startswith("arn:") and function.count(":") >= 6 else None
-    # The fleet backs off as a whole, where botocore would repeat each request by itself.
-    config = botocore.config.Config(max_pool_connections=_CONNECTIONS, retries={"total_max_attempts": 1})
-    return botocore.session.get_session().create_client("lambda", region_name=region, config=config)
+    client = new_client(session, region_name=region)
+    return _Lambda(function, client, Helpers(function, session, client))
 
 
 class _Lambda(Launcher):
     looks_by_starting_one = True
 
-    def __init__(self, function: str, client: Any) -> None:
+    def __init__(self, function: str, client: Any, helpers: Helpers | None) -> None:
         self._function = function
+        self._helpers = helpers
         self._client = client
         self.most_at_once = client.meta.config.max_pool_connections
 
+    def expect(self, launches: int) -> None:
+        count = min(launches // _LAUNCHES_FOR_EACH_HELPER, own_cores(), _MOST_HELPERS)
+        if self._helpers is not None and count > 1:
+            self._helpers.summon(count)
+
     def start(self, event: Event, request: str, count: int) -> None:
-        self._invoke("Event", with_ticket(event, request, 0))
+        event = with_ticket(event, request, 0)
+        if not (self._helpers is not None and self._helpers.invoke(event)):
+            invoke(self._client, self._function, "Event", event)
 
     def failures(self, event: Event, fleet: str, tickets: Collection[str]) -> dict[str, Cause]:
         """Lambda tells only a caller that waits why its function fails. A worker with no time joins and leaves."""
         if not tickets:
             return {}
         try:
-            error = self._invoke("RequestResponse", {**event, "seconds": "0"})
+            error = invoke(self._client, self._function, "RequestResponse", {**event, "seconds": "0"})
         except self._client.exceptions.ClientError as refusal:
             if refusal.response["Error"]["Code"] in _PASSING:
                 raise
@@ -63,12 +68,3 @@ class _Lambda(Launcher):
             f"invoked {self._function}, which cannot start or cannot join the cluster at {event['cluster']}: {error}"
         )
         return {} if error is None else dict.fromkeys(tickets, cause)
-
-    def _invoke(self, how: str, event: Event) -> str | None:
-        """Returns the function's error."""
-        answer = self._client.invoke(FunctionName=self._function, InvocationType=how, Payload=json.dumps(event))
-        payload = answer["Payload"].read()  # Which frees the connection for the next request.
-        if "FunctionError" not in answer:
-            return None
-        error = json.loads(payload)
-        return f"{error.get('errorType', 'an error')}: {error.get('errorMessage')}"
