@@ -10,12 +10,13 @@ import uuid
 from concurrent.futures import BrokenExecutor
 from datetime import datetime
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from conftest import command, eventually
 
 import muster
-from muster._record import recorder
+from muster._record import fits, recorder
 from muster._record.failures import Failures
 from muster._record.fits import FitProgress
 from muster._record.printed import Printed
@@ -122,6 +123,23 @@ def test_a_program_with_no_logging_and_no_block_says_how_it_ended(name):
     assert record_of(name)["state"] == "finished"
 
 
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="earlier Pythons cannot tell")
+@pytest.mark.parametrize(
+    ("ending", "state"),
+    [
+        ("return 'the input is missing'", "failed"),
+        ("raise SystemExit(3)", "failed"),
+        ("return 0", "finished"),
+        ("with contextlib.suppress(SystemExit): sys.exit(1)", "finished"),
+    ],
+)
+def test_a_program_with_no_block_has_failed_if_its_exit_status_says_so(name, ending, state):
+    driver(f"import contextlib, sys, muster\ndef main():\n  muster.Run({name!r}, 0)\n  {ending}\nsys.exit(main())")
+    assert record_of(name)["state"] == state
+    with muster.Run(name, 0) as successor:
+        assert successor._record._report()["drivers"] == (2 if state == "failed" else 1)
+
+
 def test_an_outage_counts_in_the_workers_seconds_and_a_calls_age(doomed_cluster):
     with muster.Run("night", 1, cluster=doomed_cluster.nodes) as night:
         night.executor.submit(time.sleep, 600)
@@ -188,6 +206,21 @@ def test_the_time_left_follows_the_trees_so_far(monkeypatch):
             patch.setattr(time, "monotonic", lambda now=now: now)
             step()
             assert fit.seconds_left() == left
+
+
+def test_the_time_left_leaves_out_the_trees_of_an_earlier_driver(name, monkeypatch):
+    def seconds_left_after(night, times):
+        night._record.fit = fit = FitProgress(100)
+        for now, step in zip(times, [fit.begin_growing, *[fit.add_tree] * 100]):
+            monkeypatch.setattr(fits, "time", SimpleNamespace(monotonic=lambda now=now: now))
+            step()
+        return night._record._report()["progress"]["seconds_left"]
+
+    with pytest.raises(ZeroDivisionError), muster.Run(name, 0) as first:
+        _ = seconds_left_after(first, range(81)) / 0
+    with muster.Run(name, 0) as second:
+        assert seconds_left_after(second, [0] + [1] * 80) is None
+        assert seconds_left_after(second, [0] + [1] * 80 + [2, 3]) == 18
 
 
 def test_a_report_fits_its_limit_and_keeps_the_first_and_last_errors():

@@ -14,7 +14,8 @@ class FitProgress:
         self.phase = "starting"
         self.trees = trees
         self.trees_done = 0
-        self._began_growing = self._last_tree_at = 0.0
+        #: When growing began, and when each tree came.
+        self._times: list[float] = []
 
     def __enter__(self) -> None:
         self.phase = "reading"
@@ -23,16 +24,17 @@ class FitProgress:
         self.phase = "done" if kind is None else "stopped"
 
     def begin_growing(self) -> None:
-        self._began_growing, self.phase = time.monotonic(), _GROWING
+        self._times, self.phase = [time.monotonic()], _GROWING
 
     def add_tree(self) -> None:
-        self._last_tree_at = time.monotonic()
+        self._times.append(time.monotonic())
         self.trees_done += 1
 
-    def seconds_left(self) -> float | None:
-        """By the pace up to the last tree. None before the first, and when that estimate has run out."""
-        if self.phase != _GROWING or not self.trees_done:
+    def seconds_left(self, inherited: int = 0) -> float | None:
+        """By the pace from the last inherited tree to the latest. None before that, and once the estimate runs out."""
+        done = len(self._times) - 1
+        if self.phase != _GROWING or done <= inherited:
             return None
-        whole = (self._last_tree_at - self._began_growing) * self.trees / self.trees_done
-        left = self._began_growing + whole - time.monotonic()
+        pace = (self._times[done] - self._times[inherited]) / (done - inherited)
+        left = self._times[done] + pace * (self.trees - done) - time.monotonic()
         return round(left, 1) if left > 0 else None

@@ -109,7 +109,7 @@ class Recorder:
                 "phase": fit and fit.phase,
                 "trees": fit.trees if fit else 0,
                 "trees_done": fit.trees_done if fit else 0,
-                "seconds_left": fit and fit.seconds_left(),
+                "seconds_left": fit and fit.seconds_left(_inherited_trees(earlier, fit)),
             },
             "calls": [
                 {
@@ -122,6 +122,12 @@ class Recorder:
             "error_count": earlier.get("error_count", 0) + self._failures.count,
             "errors": first_and_latest(earlier.get("errors", []) + self._failures.kept),
         }
+
+
+def _inherited_trees(earlier: dict[str, Any], fit: FitProgress) -> int:
+    """Those that an earlier driver has grown come at once, and say nothing of the pace."""
+    progress = earlier.get("progress", {})
+    return int(progress["trees_done"]) if progress.get("trees") == fit.trees else 0
 
 
 def _packed(report: dict[str, Any]) -> bytes:

@@ -29,6 +29,7 @@ from .board import GONE, Board, first_of_generation, follows_unfinished, last_of
 from .code import current_folders
 from .data import Inputs, Store, clear_before
 from .executor import Executor
+from .exits import exit_watch
 from .messages import Setting
 from .pickling import LARGE_BYTES, Shared, SharedPickler
 from .previous_release import PreviousRelease
@@ -145,6 +146,7 @@ class Run:
         self._has_joblib = "joblib" in sys.modules or find_spec("joblib") is not None
         self._offer_to_joblib()
         atexit.register(self._end_with_program)
+        exit_watch.begin_for(self)
 
     @property
     def event(self) -> Event:
@@ -200,7 +202,7 @@ class Run:
                 delete_folder(folder)
 
     def __enter__(self) -> Run:
-        atexit.unregister(self._end_with_program)
+        self._part_from_program()
         self._offer_to_joblib()
         return self
 
@@ -237,11 +239,15 @@ class Run:
         if self._pid != os.getpid():
             return
         self.executor._reuse.report()
-        error = getattr(sys, "last_value", None)
+        error = exit_watch.error() if _is_failure(exit_watch.error()) else None
         self._record.end("finished" if error is None else "failed", error)
         if error is None:
             with suppress(MusterError):
                 self._end_generation(self.client.counter(self._board.drivers.name))
+
+    def _part_from_program(self) -> None:
+        atexit.unregister(self._end_with_program)
+        exit_watch.end_for(self)
 
     def _require_version_7(self) -> None:
         """It comes before any change, which would end an earlier release's driver for nothing."""
@@ -271,7 +277,7 @@ class Run:
     def _leave(self, error: BaseException | None = None) -> None:
         with self._cancelling:  # Another thread's drop must not be cut short.
             self._is_left = True
-        atexit.unregister(self._end_with_program)
+        self._part_from_program()
         try:
             self._record.end("failed", error)  # Unless it has ended otherwise.
         finally:
