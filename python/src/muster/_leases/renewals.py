@@ -17,7 +17,6 @@ from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._errors import MusterError, Status
 from .._leased import Delivery
-from .._net.driver import Sender
 from .._typing import TYPE_CHECKING, Any, Callable, Protocol
 from .._wire import frames
 from .pace import Pace, is_unanswered
@@ -39,6 +38,15 @@ class Holder(Protocol):
     def renewal(self) -> Request[Any] | None: ...
     def holds_tasks(self) -> bool: ...
     def is_left(self) -> bool: ...
+
+
+class _Round:
+    """The caller of the renewals that are sent together."""
+
+    ended = False
+
+    def is_over(self) -> bool:
+        return self.ended
 
 
 class _Courier(ExitStack):
@@ -242,9 +250,9 @@ class Renewals:
 
 def send_together(renewals: list[Request[Any]], driver: Driver) -> bool:
     """Returns whether any went unanswered."""
-    caller = Sender()
+    caller = _Round()
     try:
-        driver.send_ahead(dict.fromkeys(renewals, caller))
+        driver.send_ahead(renewals, caller)
         for renewal in renewals:
             with suppress(MusterError):
                 driver.run(renewal)

@@ -33,15 +33,6 @@ class Caller(Protocol):
     def is_over(self) -> bool: ...
 
 
-class Sender:
-    """The caller of requests that are sent ahead."""
-
-    ended = False
-
-    def is_over(self) -> bool:
-        return self.ended
-
-
 class Driver(ABC):
     """Belongs to the process that made it. The engine and the links are used only in turns.
 
@@ -96,9 +87,9 @@ class Driver(ABC):
         self.engine.errands.append(errand)
         self.keep_in_touch()
 
-    def send_ahead(self, callers: dict[Request[Any], Caller]) -> None:
-        """Sends them all at once. `run` then waits for each, and one that is left when its caller is over ends."""
-        self._turn(self._begin_all, callers)
+    def send_ahead(self, requests: list[Request[Any]], caller: Caller) -> None:
+        """Sends them all at once. `run` then waits for each, and those that are left when the caller is over end."""
+        self._turn(self._begin_all, requests, caller)
 
     def due(self) -> float:
         """When the next turn is needed, if nothing happens before."""
@@ -160,10 +151,10 @@ class Driver(ABC):
         if not was_sent_ahead:
             self.engine.submit(request, now)
 
-    def _begin_all(self, callers: dict[Request[Any], Caller]) -> None:
+    def _begin_all(self, requests: list[Request[Any]], caller: Caller) -> None:
         self._catch_up()
         now = monotonic()
-        for request, caller in callers.items():
+        for request in requests:
             self._begin(request, caller, now)
 
     def _hand_over(self, request: Request[Any]) -> Any:

@@ -18,6 +18,7 @@ from .results import Kept, Results
 from .versions import other_release_error, overdue_error
 
 _LOOK_EVERY_SECONDS = 1
+_SECONDS_FOR_NEXT_CALL = 0.01
 
 
 class Collector:
@@ -43,6 +44,8 @@ class Collector:
         self.failures = Failures()
 
     def collect_some(self) -> None:
+        """A request for reports that went just ahead of the next call would hold that up for one commit."""
+        self._dispatch.await_sent(_SECONDS_FOR_NEXT_CALL)
         reports = self._next_reports()
         for report in reports:
             self._deliver(report)
@@ -52,7 +55,7 @@ class Collector:
 
     def _next_reports(self) -> list[Any]:
         try:
-            return self._dispatch.line.collect(self._driver, self._results.collected, _LOOK_EVERY_SECONDS)
+            return self._board.line.collect(self._driver, self._results.collected, _LOOK_EVERY_SECONDS)
         except MusterError as error:
             if error.status is Status.FULL:  # There is no room even to wait.
                 self._results.free([])

@@ -13,7 +13,6 @@ from .._errors import MusterError, Status
 from .board import Board, patiently
 from .calls import Call, Ending, Ledger
 from .data import Inputs
-from .escort import Escort
 from .intake import Intake
 from .threads import Threads
 
@@ -59,7 +58,6 @@ class Dispatch:
         self._is_sending = self._is_stopped = False
         #: Whether the sending thread has had no turn since it last could have sent.
         self._is_owed_turn = True
-        self.line = board.line.through(Escort(board.client._session, ledger.lock, lambda: bool(self.sent)))
         self.freeing = Threads("muster-freeing")
         threading.Thread(target=self._keep_sending, name="muster-calls", daemon=True).start()
 
@@ -107,6 +105,11 @@ class Dispatch:
     def is_taken(self, call: Call) -> bool:
         number = call.number
         return 0 < number <= self._last_arrived and self._ask(self._board.line.is_taken, number)
+
+    def await_sent(self, seconds: float) -> None:
+        with self._ledger.lock:
+            if not self.sent:
+                self._has_sent.wait(seconds)
 
     def retire(self, calls: list[Call]) -> None:
         with self._ledger.lock:
@@ -204,7 +207,7 @@ class Dispatch:
             self._store_inputs(calls)
             first_number, words = self._number(calls)
             if words:
-                patiently(self.line.put, self._driver, first_number, words)
+                patiently(self._board.line.put, self._driver, first_number, words)
         except BaseException as error:
             failure = self._board.reason_for(error)
             for call in calls:

@@ -6,7 +6,7 @@ import math
 from typing import Any, NamedTuple
 
 from .._engine.request import Request
-from .._handle import Blocking, Handle, Runner, remote
+from .._handle import Blocking, remote
 from .._objects import Leaser
 
 #: The answer to a worker that should make way for one with more time.
@@ -44,9 +44,6 @@ class Progress(NamedTuple):
 
 class Line(Leaser[Blocking]):
     """Every method does no harm if it runs twice. One that names a driver is ABORTED unless that is the latest."""
-
-    def through(self, runner: Runner) -> Line:
-        return Line(Handle(runner, self._options), self.type, self.name)
 
     @remote
     def open(
