@@ -17,7 +17,7 @@ The type is `run:calls`, since no deployed type can have a colon in its name. It
 
 **One lease for each worker, and none for each batch.** A lease for each batch would need a client's key and its bookkeeping on every call. The worker's seat is a lease like a permit's, so renewing, the standby and notice of a death came unchanged.
 
-**One group is enough.** A worker makes at most one request for each batch, and the driver cannot submit more than about 20,000 calls a second, which a group takes twenty times over. That is reasoning: 6,000 workers were not run.
+**One group is enough.** A worker makes at most one request for each batch, and the driver cannot submit more than about 20,000 calls a second, which a group takes twenty times over. [Below](#6000-workers) are figures for 6,000.
 The group's memory is bounded in three ways. The driver lets in 32 MiB. The object hands out nothing while it has four uncollected reports for each worker. The size above which a pickle is stored apart, and so spread over groups, falls from 256 KiB to 8 KiB as workers grow from 128 to 4,096.
 
 **The object forms the batches,** when a worker asks, from the pace that workers have reported. The driver used to form them when it sent them, and had to hold calls back until it knew the pace.
@@ -75,6 +75,47 @@ One call at a time is level with Ray, and not surely as fast: it won four of the
 The second was kept, though two runs each hardly tell them apart, and the table was not taken again with it. One worker gave 3.3 and 3.7 ms, so handing each call to the worker that finished last would gain nothing.
 
 Opening a run and getting a first result from eight local workers takes 0.31 s with no cached bytecode, so workers are not forked from a template.
+
+### A second sitting
+
+The same benchmark, alternately three times, once the run's record had been added. Ray has no `map`, so both of Muster's rows stand against its single calls.
+
+| | Workers | Muster | Ray | The least ratio of a pair |
+|---|---|---|---|---|
+| Empty calls a second, by `submit` | 8 | 10,300-15,000 | 3,480-4,020 | 2.9 |
+| | 64 | 10,800-13,300 | 4,650-4,830 | 2.2 |
+| | 256 | 10,900-12,000 | 3,420-3,800 | 3.1 |
+| By `map` | 8 | 10,900-14,800 | | 3.1 |
+| | 64 | 10,500-13,700 | | 2.2 |
+| | 256 | 10,300-11,000 | | 2.9 |
+| Workers that calls of 100 ms keep busy | 256 | 233-236 | 214-218 | |
+| One call at a time, ms | 8 | 2.5-3.4 | 2.1-2.7 | |
+| | 64 | 2.8-4.2 | 2.8-3.7 | |
+| | 256 | 3.8-4.1 | 3.1-4.2 | |
+
+A single run of 256 workers on another machine gave 7,640 by `submit`. The driver then looked at all its processes every 50 ms, and now looks at 32. What that gains by itself was not measured.
+
+**One call at a time is slower than Ray's,** by 14% in the median pair and 27% in the worst. It won two of the nine pairs. These are the medians of 500 calls on one worker:
+
+| Step | µs |
+|---|---|
+| From `submit` until the `put` is written | 255 |
+| Its commit, until the worker reads the call | 1,090 |
+| The worker makes the call, and writes `finish-next` | 420 |
+| Its commit, until the driver reads the report | 1,080 |
+| The driver delivers it, and the caller wakes | 215 |
+
+So the two commits are 70% of it, and alone take about as long as Ray's best whole call. Neither can go: the first makes `cancel` exact, and the second picks the one outcome. The one hand-off between the driver's threads costs about 50 µs.
+
+The driver's `collect` is a third logged call, beside the worker's. The commit "Send the request for a lone call's outcome together with the call" sent it in one write with the `put`, and both tables were taken with that.
+In six alternate pairs it gave 2.6 to 3.7 ms against 2.6 to 3.7, with means of 3.15 and 3.18, so it was reverted. A connection straight to the group's primary would save up to four hops, and was not tried.
+
+### 6,000 workers
+
+Six processes played 6,000 workers, with seats, renewals, a `look` each second and calls of 3 to 7 s. The driver and three nodes were real, and the machine was busy. This is one run.
+At 1,200 calls a second the driver used 0.31 of a core, and each node 0.5 to 0.7. The record took 0.001 of the driver's core, and its `status` came back in 6 ms, once in two seconds. Workers do nothing for it.
+
+Reading the code found two costs that grew too fast. Each worker wrote its list of modules to one group's log, though most have the same, and now looks first. And the driver listed all awaited tickets every 50 ms while workers arrived, where the gap now grows with their number.
 
 ## Wrong guesses
 

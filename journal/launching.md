@@ -17,8 +17,19 @@ All times here are from three cores of a machine that other work kept busy.
 The guess was that the writes were the whole cost. But starting a thread waits until that thread has run, which took 0.8 ms on busy cores. A fixed pool would not do, since a user's
 function may return only when its worker has. Slow launches still need hundreds of threads, whose start is what is left.
 
-Slurm and Kubernetes take up to 1,000 workers in a request. Lambda takes one, and **botocore spends 3 ms of CPU on it, so 6,000 took 18 s of CPU.** That misses the 2 s, but is three times the
-rate at which Lambda makes new sandboxes. No part of botocore's profile stands out. Signing requests ourselves would not work with a user's own client, and workers that invoke workers would need rights and a route of their own, so neither was built.
+Slurm and Kubernetes take up to 1,000 workers in a request. Lambda takes one, and botocore spends 1 to 3 ms of CPU on it, in which no part stands out. These are µs of CPU for a request, from one thread:
+
+| Way | Busy machine | Quiet machine | Verdict |
+|---|---|---|---|
+| botocore's `invoke` | 2,500 | 920 | |
+| Its signer, and then its HTTP session | 870 | 520 | Both are private parts of a client, and 6,000 would still take over 3 s. |
+| Its signer, and then `http.client` | 320 | 290 | Proxies, authorities and errors would be ours to get right, with no AWS to try them on. |
+| Workers that invoke workers | | | Not built. They would need rights, and a route from their network to Lambda's API. |
+| **`invoke` in helper processes** | | | Chosen. The requests are still botocore's own. |
+
+On a quiet machine with 20 cores for the driver, against a stand-in that answers in 20 ms, eight helpers asked for 6,000 in **2.18 to 2.35 s** in three runs. Without them it took 10.5 s, in one run, and a user's function took 1.0 to 1.2 s.
+That misses the 2 s. Half a second is the helpers' start. On a busy machine eight took 3.1 and 3.5 s, twelve 2.7 and 3.3, and sixteen 3.0, since the driver's own threads then fill a core.
+The first version started the helpers on a thread of their own. The driver's own invocations took the GIL from that thread, and 6,000 took 5 s.
 
 With 6,000 launches awaited the driver uses 0.02 to 0.03 cores. It lists the tickets only when the count of arrivals has moved.
 
@@ -54,6 +65,7 @@ which an image may round, so the loops' cache uses a digest. Python's official i
 
 There was no container engine. The recipe's steps ran in a conda-forge environment with only the image's packages, which was then mounted read-only. From the worker's start to the **end** of a one-tree fit,
 `python/bench/cold_worker.py` took 1.05 to 1.27 s for rows in memory and 1.24 to 1.60 s for Parquet, in three runs each. A second fit on the same worker took 0.3 to 0.6 s. The files were in the page cache, and the table was local.
+On a quiet machine, with ordinary files, the same took 0.44 to 0.46 s and 0.68 s. But the very first Parquet run there took 2.5 s, and 3.0 s in another sitting.
 The base image, pip's wheels, Lambda's runtime client, Arm and a platform's loading of the image were not tried.
 
 ## Local workers

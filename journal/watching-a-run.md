@@ -38,6 +38,15 @@ These figures are from one run, on one node and four cores of a very busy machin
 With a report every two seconds, the whole round trip is 0.3% of the time, which bounds what the workers' group can lose. Keeping a call's printed lines adds 0.8 µs to it.
 No fleet of 6,000 real workers was timed with and without the record.
 
+## Outages, restarts and exits
+
+An independent test found three wrong figures.
+
+- **Worker-seconds and calls' ages left out every outage,** since they followed the group's clock. They now follow the cluster's time. A worker is billed up to its last sign of life and one lease beyond, so one that died in an outage, or before a backup was restored, is not billed for it.
+  A step of a wall clock counts as time, because replicas may differ in what they take for a step.
+- **A restarted fit's time left was far too short,** since its inherited trees came at once. The pace now leaves out as many as the earlier driver last reported.
+- **A program with no `with` block that ended by `sys.exit(1)` counted as finished.** Python tells `atexit` nothing. Wrapping `sys.exit` would miss `sys.exit(main())`, which looks the function up first. So `sys.monitoring` watches the outermost frame, from Python 3.12 on.
+
 ## What a call printed
 
 Redirecting the process's descriptors through a pipe would catch compiled code too. But it needs a thread and a copy for all output, mixes up calls when one process

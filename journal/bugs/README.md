@@ -358,6 +358,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [A named Python client that dropped a `receive` refused every change for good](dropped-receive-wedges-named-client.md)
 - [Under eventlet, one timeout stopped all later put-backs](eventlet-stops-putting-items-back.md)
 - [A forked child's threads could each get a driver of their own](fork-threads-get-two-clients.md)
+- [A socket was closed inside eventlet's `select`](eventlet-second-read.md)
 - [Under gevent, a forked child read its parent's connection](gevent-child-reads-parents-socket.md)
 - [A green thread's timeout killed the client and lost its items](gevent-timeout-kills-client.md)
 - [`import muster` did not start the reaper of standbys](import-does-not-start-reaper.md)
