@@ -65,7 +65,7 @@ which an image may round, so the loops' cache uses a digest. Python's official i
 
 There was no container engine. The recipe's steps ran in a conda-forge environment with only the image's packages, which was then mounted read-only. From the worker's start to the **end** of a one-tree fit,
 `python/bench/cold_worker.py` took 1.05 to 1.27 s for rows in memory and 1.24 to 1.60 s for Parquet, in three runs each. A second fit on the same worker took 0.3 to 0.6 s. The files were in the page cache, and the table was local.
-On a quiet machine, with ordinary files, the same took 0.44 to 0.46 s and 0.68 s. But the very first Parquet run there took 2.5 s, and 3.0 s in another sitting.
+On a quiet machine, with ordinary files, the same took 0.44 to 0.46 s and 0.68 s. A first Parquet run took 2.5 s, since the driver compiled two loops of its own, which the benchmark now does beforehand.
 The base image, pip's wheels, Lambda's runtime client, Arm and a platform's loading of the image were not tried.
 
 ## Local workers

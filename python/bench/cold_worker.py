@@ -18,6 +18,7 @@ import pyarrow.parquet
 
 import muster
 import muster.sklearn
+from muster._forest.warming import load_survey_loops
 
 
 def seconds_of(command: list[str], *table: object) -> tuple[float, float]:
@@ -34,6 +35,7 @@ def seconds_of(command: list[str], *table: object) -> tuple[float, float]:
 
 
 if __name__ == "__main__":
+    load_survey_loops()  # Only the driver uses them.
     rows = numpy.random.default_rng().normal(size=(200, 4))
     columns = {f"x{index}": column for index, column in enumerate(rows.T)}
     with tempfile.TemporaryDirectory() as folder:
