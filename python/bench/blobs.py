@@ -10,6 +10,7 @@ import argparse
 import io
 import itertools
 import json
+import math
 import os
 import threading
 import time
@@ -27,6 +28,7 @@ import fsspec
 
 _REQUESTS_AT_ONCE = 64
 _CHUNK_BYTES = 8 << 20
+_STRIPE_BYTES, _STRIPES_AT_ONCE = 256 << 10, 4
 
 
 class Chunk(NamedTuple):
@@ -49,6 +51,9 @@ class Store:
             self._chunks[path, chunk] = Chunk(body, int(terms["size"]), time.time_ns())
         elif verb == "get":
             reply = memoryview(self._chunks[path, chunk].data)[int(terms["start"]) : int(terms["end"])]
+        elif verb == "begin":  # The object's size, and its first chunk.
+            own = self._chunks[path, chunk]
+            reply = own.size.to_bytes(8, "big") + own.data
         elif verb == "copy":
             self._chunks[terms["to"], chunk] = self._chunks[path, chunk]
         elif verb == "delete":
@@ -101,6 +106,8 @@ class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
     """An object is spread in chunks, by its last name alone. So a copy into another folder moves no bytes."""
 
     protocol = "blobs"
+    #: Set by a process whose objects all others read, and only whole. A real store would serve those from many hosts.
+    writes_stripes = False
 
     def __init__(self, **options: Any) -> None:
         super().__init__(**options)
@@ -111,6 +118,8 @@ class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return sum((Counter(json.loads(reply)) for reply in self._ask_all("counts", "")), Counter())
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        if start is None and end is None:
+            return self._whole(path)
         position, pieces = start or 0, []
         first = position // _CHUNK_BYTES
         for chunk in itertools.count(first):
@@ -122,9 +131,21 @@ class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
                 break
         return b"".join(pieces)
 
+    def _whole(self, path: str) -> bytes:
+        def get(chunk: int) -> bytes:
+            return self._ask("get", path, chunk, start=0, end=_CHUNK_BYTES)
+
+        reply = self._ask("begin", path)
+        size, first = int.from_bytes(reply[:8], "big"), reply[8:]
+        if len(first) == size:
+            return first
+        with ThreadPoolExecutor(_STRIPES_AT_ONCE) as threads:
+            return b"".join([first, *threads.map(get, range(1, math.ceil(size / len(first))))])
+
     def pipe_file(self, path: str, value: bytes, **_: Any) -> None:
-        for chunk in reversed(_chunks_of(len(value))):  # The first one makes it appear.
-            self._ask("put", path, chunk, memoryview(value)[chunk * _CHUNK_BYTES :][:_CHUNK_BYTES], size=len(value))
+        step = _STRIPE_BYTES if self.writes_stripes else _CHUNK_BYTES
+        for chunk in reversed(range(len(value) // step + 1)):  # The first one makes it appear.
+            self._ask("put", path, chunk, memoryview(value)[chunk * step :][:step], size=len(value))
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         if basename(path1) == basename(path2):

@@ -27,7 +27,7 @@ from typing import Any
 
 from blobs import Blobs
 from forest import SHAPES, TEST_ROWS, Phases, Shape, made_up, save_file
-from forest_samples import record, watch_machine, watch_sets_of_tasks, watch_this_thread
+from forest_samples import record, watch_machine, watch_steps, watch_this_thread
 
 import muster
 
@@ -101,7 +101,7 @@ def work(options: argparse.Namespace) -> None:
 
 def serve(token: str, sample_seconds: float) -> None:
     watch_this_thread("worker", sample_seconds)
-    watch_sets_of_tasks()
+    watch_steps()
     import muster.worker
 
     muster.worker.handler({"namespace": token, "idle": _TTL_SECONDS})
@@ -115,6 +115,7 @@ def fit(options: argparse.Namespace) -> None:
 
     shape, log, counts = shape_of(options), logging.getLogger("muster"), Blobs().counts()
     leaf = night.MIN_SAMPLES_LEAF if options.shape == "night" else 1
+    Blobs.writes_stripes = True
     meet(options)
     start, cpu = time.time(), time.process_time()
     watch_this_thread("driver", 0.05)

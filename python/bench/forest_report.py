@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy
 
-_LINES = 24
+_LINES = 30
 
 
 def spread(values: Any, digits: int = 2) -> str:
@@ -30,6 +30,8 @@ def print_processes(title: str, samples: list[Any], first: float, last: float, s
             peaks[process] = megabytes
             for place, seconds in places.items():
                 phase, kind, _ = place.split("|")
+                if phase == "beside its lanes":
+                    continue
                 for table, key in zip(tables.values(), (kind, phase, f"{phase}|{kind}", place)):
                     table[key] += share * seconds
                 timeline[max(0, int((start - first) // step_seconds))][f"{phase}|{kind}"] += share * seconds
@@ -40,39 +42,35 @@ def print_processes(title: str, samples: list[Any], first: float, last: float, s
             if (share := seconds / len(cpu) / (last - first)) > 0.002:
                 print(f"  {seconds / len(cpu):7.2f} s {share:6.1%}  {key}")
     for step, busy in sorted(timeline.items()) if len(cpu) > 1 else ():
-        counts = (f"{seconds / step_seconds:.0f} {key}" for key, seconds in busy.most_common(4))
+        counts = (f"{seconds / step_seconds:.0f} {key}" for key, seconds in busy.most_common(7))
         print(f"  at {step * step_seconds:4} s:", ", ".join(counts))
 
 
-def print_levels(visits: list[Any]) -> None:
-    """A level is a set that gives totals. Its coordination is what a member waits for beyond the others' counting."""
-    levels = defaultdict(list)
-    for _, name, size, tasks, times in visits:
-        if size is not None:
-            levels[name].append((size, tasks, times))
-    rows = []
-    for members in levels.values():
-        if workers := [times for _, tasks, times in members if tasks]:
-            counted = max(times[2] for times in workers)
-            claims = [times[1] - times[0] for times in workers]
-            waits = [times[-1] - counted for _, _, times in members if times[0] < counted]
-            counting = [times[2] - times[1] for times in workers]
-            length = counted - min(times[0] for times in workers)
-            medians = numpy.median(counting), numpy.median(claims), numpy.median(waits)
-            rows.append((len(workers), members[0][0] / 1024, length, *medians, sum(medians[1:]), max(waits)))
-    print(f"{len(rows)} levels, as median; p90; most:")
+def print_steps(steps: list[Any], chores: list[Any]) -> None:
+    """A step's coordination is its time less its longest chore's. That includes waits behind other trees' chores."""
+    by_step, rows = defaultdict(list), defaultdict(list)
+    for _, batch, name, end, seconds in chores:
+        by_step[batch, name].append((end, seconds))
+    for _, batch, name, end, seconds in steps:
+        if own := [each for each in by_step[batch, name] if end - seconds < each[0] < end + 0.1]:
+            ends, lengths = numpy.array(own).T
+            waits = ends - lengths - (end - seconds)
+            times = numpy.median(waits), waits.max(), numpy.median(lengths), lengths.max(), end - ends.max()
+            rows[name.partition("-")[0]].append((len(own), seconds, *times, seconds - lengths.max()))
     titles = (
-        "members that counted",
-        "KiB of totals",
-        "s from the first member's coming to the last count's end",
-        "s of the median member's counting",
-        "s of its claim",
-        "s from the last count's end until it had the totals",
-        "s of coordination, which is those two",
-        "s from that end until the last member had them",
+        "chores",
+        "s in all",
+        "s until the median chore began",
+        "s until the last one began",
+        "s of the median chore",
+        "s of the longest chore",
+        "s from the last chore's end until the captain had the totals",
+        "s of coordination",
     )
-    for title, column in zip(titles, zip(*rows)):
-        print(f"  {spread(column):>30}  {title}")
+    for kind, own in rows.items():
+        print(f"{len(own)} steps of {kind}, as median; p90; most:")
+        for title, column in zip(titles, zip(*own)):
+            print(f"  {spread(column):>24}  {title}")
 
 
 def print_machines(samples: list[Any], first: float, last: float) -> None:
@@ -109,8 +107,10 @@ def main() -> None:
     first = lines["driver"][0][1]
     last = first + lines["fit"][0][1]["seconds"] if lines["fit"] else lines["driver"][-1][2]
     print_processes("workers", lines["worker"], first, last, options.step)
-    print_levels(lines["set"])
+    print_steps(lines["step"], lines["chore"])
     print_processes("driver", lines["driver"], first, last, options.step)
+    cores = [used / (end - start) for _, start, end, used, *_ in lines["driver"][1:] if end < last]
+    print(f"  {spread(cores)} cores, by the second")
     print_machines(lines["machine"], first, last)
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import logging
 import os
 import resource
 import socket
@@ -11,18 +12,11 @@ import threading
 import time
 import traceback
 from pathlib import Path
-from typing import Any, Callable
-
-from muster._tasks.sets import Tasks
+from types import FrameType
 
 #: A sample's phase is that of the first of these functions that is on the worker's stack.
 _PHASES = {
-    "_finish.<locals>.move": "move",
-    "_finish.<locals>.grow": "subtrees",
-    "_finish.<locals>.graft": "graft",
-    "_InStore.each": "between moves and subtrees",
-    "_InStore.report": "graft",
-    "_InStore.decide": "tops",
+    "_Member.serve": "beside its lanes",
     "take_part": "joining",
     "_count": "census",
     "_tally": "categories",
@@ -32,6 +26,8 @@ _PHASES = {
     "_bin": "bin",
     "work": "between stages",
 }
+#: The threads of a team's member. They overlap, so their times add up to more than the fit's.
+_LANES = {f"muster-forest-{lane}": lane for lane in ("count", "move", "pack", "captain")}
 _FORESTS_FOLDERS = {"_forest", "_teams", "_lake", "_categories", "sklearn"}
 
 
@@ -52,25 +48,33 @@ def _sample(kind: str, thread: int, every_seconds: float) -> None:
         start, cpu_before = now, cpu
         seconds: dict[str, float] = {}
         while int(now) == int(start):
-            place = _place_of(thread)
+            frames = sys._current_frames()
+            lanes = {own.ident: _LANES[own.name] for own in threading.enumerate() if own.name in _LANES}
+            places = [_place_of(frames[own], lanes.get(own)) for own in (thread, *lanes) if own in frames]
+            del frames  # They hold their functions' arrays.
             time.sleep(every_seconds)
             last, now = now, time.time()
-            seconds[place] = round(seconds.get(place, 0) + now - last, 3)
+            for place in filter(None, places):
+                seconds[place] = round(seconds.get(place, 0) + now - last, 3)
         cpu, peak = time.process_time(), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
         record(kind, round(start, 2), round(now, 2), round(cpu - cpu_before, 3), peak, seconds)
 
 
-def _place_of(thread: int) -> str:
-    """The phase, the kind of work, and the forest's innermost line."""
-    stack = [(frame.f_code, line) for frame, line in traceback.walk_stack(sys._current_frames()[thread])]
+def _place_of(top: FrameType, lane: str | None) -> str | None:
+    """The phase, the kind of work, and the forest's innermost line. An idle lane has none."""
+    stack = [(frame.f_code, line) for frame, line in traceback.walk_stack(top)]
     names = {code.co_qualname for code, _ in stack}
-    phase = next((phase for name, phase in _PHASES.items() if name in names), "outside")
+    if "_Member._next" in names:
+        return None
+    phase = lane or next((phase for name, phase in _PHASES.items() if name in names), "outside")
+    if phase == "beside its lanes" and "Plan.load" in names:
+        phase = "loading"
     if "_find_and_load" in names or "Dispatcher.compile" in names:
         return f"{phase}|importing|"
     inner: set[str] = set()
     for code, line in stack:
         *_, folder, file = ["", *code.co_filename.split("/")]
-        if folder in _FORESTS_FOLDERS and file != "retries.py":
+        if folder in _FORESTS_FOLDERS and file not in ("retries.py", "shelf.py"):
             source = f"{file}:{line} {code.co_name}"
             break
         inner |= {folder, file}
@@ -78,31 +82,22 @@ def _place_of(thread: int) -> str:
         return f"{phase}|idle|"
     # Its own threads only fetch and write.
     kind = "storage" if inner & {"blobs.py", "storage.py", "threading.py"} else "arithmetic"
-    if inner & {"_net", "_engine", "_tasks", "board.py"}:
+    if inner & {"_net", "_engine", "_tasks"}:
         kind = "idle" if "Shift.wait_for" in names else "waiting"
     return f"{phase}|{kind}|{source}"
 
 
-def watch_sets_of_tasks() -> None:
-    """A line for each set: when the worker came, began its first task, ended its last one, and had the result."""
-    run = Tasks.run
+class _Steps(logging.Handler):
+    def emit(self, said: logging.LogRecord) -> None:
+        if said.msg.startswith("batch") and isinstance(said.args, tuple):
+            batch, step, *party, seconds = said.args
+            record("chore" if party else "step", batch, step, round(said.created, 3), float(f"{seconds:.3f}"))
 
-    def timed_run(tasks: Any, body: Callable[[Any], object], **terms: Any) -> Any:
-        came, marks = time.time(), []
 
-        def timed_body(task: Any) -> object:
-            marks.append(time.time())
-            try:
-                return body(task)
-            finally:
-                marks.append(time.time())
-
-        value = run(tasks, timed_body, **terms)
-        times = [round(each, 3) for each in (came, *marks[:1], *marks[-1:], time.time())]
-        record("set", tasks.name.split("/", 3)[-1], getattr(value, "nbytes", None), len(marks) // 2, times)
-        return value
-
-    Tasks.run = timed_run  # type: ignore[method-assign, assignment]
+def watch_steps() -> None:
+    """A line for each step of a captain, and for each of its chores: the batch, the step, its end and its seconds."""
+    logging.getLogger("muster").setLevel(logging.DEBUG)
+    logging.getLogger("muster").addHandler(_Steps())
 
 
 def watch_machine(role: str, link: str) -> None:
