@@ -12,23 +12,28 @@ import itertools
 import json
 import math
 import os
+import random
+import sys
 import threading
 import time
 import zlib
 from collections import Counter, deque
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from posixpath import basename
-from typing import Any, NamedTuple
+from typing import Any, Callable, NamedTuple
 from urllib.parse import parse_qsl, urlencode
 
 import fsspec
 
 _REQUESTS_AT_ONCE = 64
 _CHUNK_BYTES = 8 << 20
-_STRIPE_BYTES, _STRIPES_AT_ONCE = 256 << 10, 4
+_STRIPE_BYTES, _CHUNKS_AT_ONCE = 128 << 10, 4
+#: Thousands of threads that each asked for the interpreter's lock every 5 ms would leave no time for anything else.
+_SWITCH_SECONDS = 10
 
 
 class Chunk(NamedTuple):
@@ -71,7 +76,13 @@ class Store:
                 return json.dumps(self._counts).encode()
         with self._counting:
             is_further = int(chunk) > int(terms.get("first", 0))  # An object store would count one request.
-            self._counts.update({verb: int(not is_further), "bytes_written": len(body), "bytes_read": len(reply)})
+            self._counts.update(
+                {
+                    "get" if verb == "begin" else verb: int(not is_further),
+                    "bytes_written": len(body),
+                    "bytes_read": len(reply),
+                }
+            )
         return reply
 
     def _under(self, folder: str) -> dict[tuple[str, str], Chunk]:
@@ -79,7 +90,7 @@ class Store:
 
 
 class Server(ThreadingHTTPServer):
-    request_queue_size = 4096
+    request_queue_size = 8192
     store = Store()
 
 
@@ -139,13 +150,18 @@ class Blobs(fsspec.AbstractFileSystem):  # type: ignore[misc]
         size, first = int.from_bytes(reply[:8], "big"), reply[8:]
         if len(first) == size:
             return first
-        with ThreadPoolExecutor(_STRIPES_AT_ONCE) as threads:
-            return b"".join([first, *threads.map(get, range(1, math.ceil(size / len(first))))])
+        chunks = list(range(1, math.ceil(size / len(first))))
+        random.shuffle(chunks)  # Or all its readers would go from server to server together.
+        pieces = dict(zip(chunks, _side_by_side(get, chunks)))
+        return b"".join([first, *map(pieces.__getitem__, sorted(pieces))])
 
     def pipe_file(self, path: str, value: bytes, **_: Any) -> None:
+        def put(chunk: int) -> bytes:
+            return self._ask("put", path, chunk, memoryview(value)[chunk * step :][:step], size=len(value))
+
         step = _STRIPE_BYTES if self.writes_stripes else _CHUNK_BYTES
-        for chunk in reversed(range(len(value) // step + 1)):  # The first one makes it appear.
-            self._ask("put", path, chunk, memoryview(value)[chunk * step :][:step], size=len(value))
+        _side_by_side(put, range(1, len(value) // step + 1))
+        put(0)  # It makes the object appear.
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         if basename(path1) == basename(path2):
@@ -202,6 +218,11 @@ class _Upload(io.BytesIO):
             self._system.pipe_file(self._path, data)
 
 
+def _side_by_side(request: Callable[[int], bytes], chunks: Iterable[int]) -> list[bytes]:
+    with ThreadPoolExecutor(_CHUNKS_AT_ONCE) as threads:
+        return list(threads.map(request, chunks))
+
+
 def _chunks_of(size: int) -> range:
     """The last one is never full, which tells a reader that it is the last."""
     return range(size // _CHUNK_BYTES + 1)
@@ -232,4 +253,5 @@ if __name__ == "__main__":
     parser.add_argument("host")
     parser.add_argument("port", type=int)
     given = parser.parse_args()
+    sys.setswitchinterval(_SWITCH_SECONDS)
     Server((given.host, given.port), Handler).serve_forever()
