@@ -4,6 +4,7 @@ import tracemalloc
 import uuid
 
 import numpy
+import pandas
 import pytest
 from drawn_forests import nodes_of
 from scipy import sparse
@@ -57,6 +58,12 @@ def test_a_wide_one_takes_little_memory_and_scores_as_by_scikit_learn(kind):
 def test_a_large_one_with_many_cells_filled_grows_by_levels(monkeypatch):
     monkeypatch.setattr(_training, "_MOST_CELLS_FOR_TREES", 1000)
     assert RandomForestClassifier(1).fit(*words(100, 40)).growth_ == "levels"
+
+
+@pytest.mark.parametrize("fill", [0, numpy.nan])
+def test_a_frame_of_sparse_columns_is_taken_with_its_own_fill(fill):
+    X = pandas.DataFrame({"a": [0, 1, numpy.nan]}).astype(pandas.SparseDtype(float, fill))
+    assert RandomForestRegressor(1, bootstrap=False).fit(X, [5, 6, 7]).predict(X).tolist() == [5, 6, 7]
 
 
 def test_gaps_are_refused_as_by_scikit_learn():

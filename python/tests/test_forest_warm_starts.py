@@ -84,6 +84,13 @@ def test_each_batch_keeps_its_own_edges_and_orders_through_saves_and_pipelines(t
     assert (model.apply(new) == model.to_sklearn()[-1].apply(model.to_sklearn()[0].transform(new))).all()
 
 
+def test_it_may_add_one_tree_hundreds_of_times():
+    model = RandomForestRegressor(warm_start=True, bootstrap=False)
+    for trees in range(1, 601):
+        model.set_params(n_estimators=trees).fit([[0]], [trees])
+    assert model.predict([[0]]).tolist() == [300.5]
+
+
 def test_a_later_table_may_lack_a_class_or_bring_one(growth):
     X = numpy.arange(300.0)[:, None]
     weights = {"ash": 1, "elm": 1, "oak": 1}

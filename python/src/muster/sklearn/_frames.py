@@ -69,6 +69,8 @@ def _matrix_of(X: Any, features: Sequence[str], categories: set[int]) -> Array:
         return numpy.zeros((len(X), len(features)), numpy.float32)
     names = [features[feature] for feature in numeric]
     frame = X.select(names) if isinstance(X, pyarrow.Table) else X[names]
+    if hasattr(getattr(frame, "sparse", None), "to_dense"):  # pandas's, if all its columns are sparse.
+        frame = frame.sparse.to_dense()
     try:
         numbers: Array = check_array(frame, dtype=numpy.float32, ensure_all_finite="allow-nan", input_name="X")
     except (TypeError, ValueError) as error:

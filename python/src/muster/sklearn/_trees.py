@@ -6,6 +6,7 @@ import copy
 import threading
 from collections import UserList
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any, Callable, NamedTuple
 
 import numpy
@@ -148,6 +149,22 @@ class LazyTrees(UserList[Any]):
 def snapshot(trees: Sequence[Any]) -> Sequence[Any]:
     """It equals a later one unless the list has changed. Lazy trees stay unmade."""
     return getattr(trees, "_unmade", None) or list(trees)
+
+
+def joined(parts: Sequence[tuple[Sequence[Any], Array | None]], classes: Array | None) -> LazyTrees:
+    """Of some snapshots, each with its own classes. A joined one is taken apart, or many would nest too deeply."""
+    places: list[Any] = []
+    for own, known in parts:
+        if isinstance(own, _Unmade) and getattr(own._convert, "func", None) is _tree_at:
+            places += own._grown
+        else:
+            places += [(own, known, number) for number in range(len(own))]
+    return LazyTrees.of(places, partial(_tree_at, classes))
+
+
+def _tree_at(classes: Array | None, place: tuple[Sequence[Any], Array | None, int]) -> Any:
+    own, known, number = place
+    return own[number] if classes is None else with_classes(own[number], known, classes)
 
 
 def as_plain(tree: Any) -> PlainTree:

@@ -77,15 +77,8 @@ class Earlier:
 
     def joined(self, trees: Sequence[Any], own_classes: Array | None, classes: Array | None) -> Sequence[Any]:
         """Its trees and those new ones, which all stay unmade until they are used."""
-        if not self.trees:
-            return trees
-
-        def tree_at(place: tuple[Sequence[Any], Any, int]) -> Any:
-            own, known, number = place
-            return own[number] if classes is None else _trees.with_classes(own[number], known, classes)
-
         parts = (self.trees, self.classes), (_trees.snapshot(trees), own_classes)
-        return _trees.LazyTrees.of([(own, known, k) for own, known in parts for k in range(len(own))], tree_at)
+        return _trees.joined(parts, classes) if self.trees else trees
 
     def batches_with(self, new: Batch) -> list[Batch]:
         if self._batches and (not new.tree_count or self._batches[-1].categories == new.categories):
