@@ -17,7 +17,7 @@ from sklearn.metrics import r2_score
 
 import muster
 import muster.worker
-from muster._forest import files, front, harvest, out_of_bag, retries, staff, table
+from muster._forest import files, front, harvest, out_of_bag, retries, shelf, shifts, staff, table
 from muster._lake import Table
 from muster._run import storage
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
@@ -64,6 +64,51 @@ def test_class_weight_costs_no_further_read(tmp_path, monkeypatch):
     monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
     reads = counted(monkeypatch, Table, "read")
     assert (nodes_of(forest.fit(tmp_path, "y")), reads[None]) == (expected, 3)
+
+
+@pytest.mark.parametrize("has_room", [False, True])
+def test_a_worker_fetches_a_categorys_values_again_only_if_it_does_not_hold_its_rows(
+    run, tmp_path, monkeypatch, has_room
+):
+    codes = numpy.arange(40_000) % 10_000
+    rows = pandas.DataFrame({"shop": [f"shop {code} of many" for code in codes], "y": codes % 7 * 1.0})
+    rows.to_parquet(lake := tmp_path / "lake")
+    forest = RandomForestRegressor(2, max_depth=3, growth="levels", random_state=0)
+    expected, fetched, read = nodes_of(forest.fit(lake, "y")), [], storage.read
+    if not has_room:
+        monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
+
+    def note(*arguments):
+        data = read(*arguments)
+        fetched.append(b"shop 9999 of many" in data)
+        return data
+
+    monkeypatch.setattr(storage, "read", note)
+    with on_threads(storage=tmp_path / "storage") as night:
+        assert nodes_of(forest.set_params(run=night).fit(lake, "y")) == expected
+    assert sum(fetched) == 1 + 1 + (not has_room)  # The driver's tally, the sums' terms, and then once at most.
+
+
+def test_workers_load_their_loops_after_the_last_merge_while_the_driver_is_busy(monkeypatch):
+    here = staff.Here(1)
+    stages = counted(monkeypatch, here, "parcels", lambda stage: (len(stage.items), stage.then))
+    assert here.merged(staff.Stage("", lambda _desk, _terms, item: item, None, range(300), then=bool), sum) == 44850
+    assert list(stages) == [(300, None), (19, None), (2, bool)]
+
+
+def fail(shift, order):
+    if order.name == "dismissed":
+        shift.map.set(shifts.OCCASION, "")
+    raise shelf.LostError("the forest has ended")
+
+
+@pytest.mark.parametrize("name", ["wanted", "dismissed"])
+def test_a_worker_reports_no_error_once_it_is_dismissed(run, name):
+    summons = shifts.Summons(shelf.Place("forest", None, False), "now", 1 << 30)
+    with on_threads() as night:
+        night.client.map("forest").set(shifts.OCCASION, "now")
+        summons.order(night.client, 0).set(pickle.dumps(shifts.Order(name, 1, 1, fail)))
+        assert (night.executor.submit(shifts.work, summons, 0, 0).exception() is None) == (name == "dismissed")
 
 
 def test_small_files_share_a_task_and_a_large_one_is_cut(run, lake, monkeypatch):

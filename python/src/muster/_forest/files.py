@@ -17,6 +17,7 @@ from .categories import Orders, Unranked
 from .front import key_of
 from .retries import despite_failures
 from .rows import Array, Rows, joined
+from .shelf import Parcel, Shelf
 from .staff import Desk, Staff, Stage
 from .summary import Summary
 
@@ -59,6 +60,31 @@ class Found(NamedTuple):
     summary: Summary
 
 
+class ShelvedOrders(NamedTuple):
+    """Every worker would otherwise fetch all the categories' values in each stage."""
+
+    #: The orders, without their vocabularies.
+    ranks: Parcel
+    vocabularies: Parcel
+
+    @staticmethod
+    def of(orders: Orders, shelf: Shelf) -> ShelvedOrders:
+        vocabularies = [order.vocabulary for order in orders.by_feature.values()]
+        ranks = _with_vocabularies(orders, [None] * len(vocabularies))
+        return ShelvedOrders(shelf.put(ranks), shelf.put(vocabularies))
+
+    def for_rows(self, desk: Desk, first_row: int) -> Orders:
+        """The vocabularies are needed only if the desk does not hold those rows' slots."""
+        orders: Orders = desk.fetched(self.ranks)
+        has_slots = desk.held((orders.key, first_row)) is not None
+        return orders if has_slots else _with_vocabularies(orders, desk.fetched(self.vocabularies))
+
+
+def _with_vocabularies(orders: Orders, vocabularies: Sequence[Any]) -> Orders:
+    pairs = zip(orders.by_feature.items(), vocabularies)
+    return orders._replace(by_feature={feature: order._replace(vocabulary=own) for (feature, order), own in pairs})
+
+
 class FileBundle(NamedTuple):
     """Neighbouring pieces, which are one task in each stage."""
 
@@ -67,7 +93,7 @@ class FileBundle(NamedTuple):
     #: Each with its digest, and the class of each of its own labels.
     pieces: Sequence[tuple[Piece, bytes, Array | None]]
     #: Of the categories, once they are known.
-    orders: Orders | None = None
+    orders: Orders | ShelvedOrders | None = None
     #: Of each class's weights.
     factors: Array | None = None
 
@@ -91,7 +117,8 @@ class FileBundle(NamedTuple):
             return own and own.rows
         if len(self.pieces) == 1:  # An equal piece elsewhere in the table shares the held rows, but not their folds.
             own = own._replace(rows=own.rows._replace(features=own.rows.features.copy("K")))
-        return own.ranked(desk, self.orders, is_last_use)
+        orders = self.orders if isinstance(self.orders, Orders) else self.orders.for_rows(desk, self.first_row)
+        return own.ranked(desk, orders, is_last_use)
 
 
 def piece_bytes_for(memory: int) -> int:
@@ -127,6 +154,12 @@ class Census:
             own = [(each.piece, each.digest, next(numbering)) for each in group]
             self.bundles.append(FileBundle(first_row, table, own))
             first_row += sum(each.summary.row_count for each in group)
+
+    def shelve_orders(self) -> None:
+        """The bundles are then of no use once the staff's shelf is gone."""
+        if isinstance(orders := self.bundles[0].orders, Orders):
+            shelved = ShelvedOrders.of(orders, self._staff.shelf)
+            self.bundles = [bundle._replace(orders=shelved) for bundle in self.bundles]
 
     def class_totals(self) -> Array:
         assert self.classes is not None

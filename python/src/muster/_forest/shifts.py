@@ -58,10 +58,16 @@ class Order(NamedTuple):
 
 def work(summons: Summons, seat: int, first_order: int) -> None:
     shift, number = Shift(summons, seat), first_order
-    while (order := shift.wait_for(number)) and seat < order.seats and shift.is_wanted() and order.follow(shift, order):
-        if order.then is not None:
-            order.then()
-        number += 1
+    try:
+        while (order := shift.wait_for(number)) and seat < order.seats and shift.is_wanted():
+            if not order.follow(shift, order):
+                return
+            if order.then is not None:
+                order.then()
+            number += 1
+    except Exception:
+        if shift.is_wanted():  # Otherwise the driver has deleted what a late worker was using.
+            raise
 
 
 class Shift:

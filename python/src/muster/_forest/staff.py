@@ -35,6 +35,13 @@ class Desk:
     def held(self, key: object) -> Any:
         return self._held.get(key, (None, 0))[0]
 
+    def fetched(self, parcel: Parcel) -> Any:
+        """For terms that several stages share. They stay whatever their size, as a stage's own do."""
+        if (value := self.held(parcel)) is None:
+            with self._changing:
+                self._held[parcel] = (value := self.shelf.get(parcel)), 0
+        return value
+
     def drop(self, key: object) -> None:
         with self._changing:
             self._held.pop(key, None)
@@ -88,11 +95,12 @@ class Staff:
 
     def merged(self, stage: Stage, merge: Callable[[Iterator[T]], T]) -> T:
         """`merge` must be associative. Workers merge the results in rounds, so the driver gets only a few."""
-        parcels, seats = list(self.parcels(stage)), max(stage.seats, len(stage.items))
-        while len(parcels) > _MERGED_AT_ONCE:
+        own, seats = stage, max(stage.seats, len(stage.items))
+        while len(own.items) > _MERGED_AT_ONCE:
+            parcels = list(self.parcels(own._replace(then=None)))  # It would hold up the next round.
             groups = [parcels[first:][:_MERGED_AT_ONCE] for first in range(0, len(parcels), _MERGED_AT_ONCE)]
-            parcels = list(self.parcels(Stage(f"{stage.name}/merge-{len(groups)}", _merge, merge, groups, seats)))
-        return merge(self.shelf.get_all(parcels))
+            own = Stage(f"{stage.name}/merge-{len(groups)}", _merge, merge, groups, seats, then=stage.then)
+        return merge(self.results(own))
 
 
 def _merge(desk: Desk, merge: Callable[[Iterator[T]], T], parcels: Sequence[Parcel]) -> T:

@@ -234,6 +234,8 @@ class Training(ExitStack):
         if self._run is None and not surely_fits:
             folder = FolderShelf(self.enter_context(tempfile.TemporaryDirectory()))
         if self._held is None:
+            if isinstance(self._staff, Job):
+                self._census.shelve_orders()
             self._front = Front(self._summary, self._census.digest, self._census.bundles, self._trees)
             surveyors = binners = self._staff
             if isinstance(self._staff, Here):
