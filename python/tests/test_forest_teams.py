@@ -24,6 +24,7 @@ from muster._run import storage
 from muster._teams import captains, chores, members, subtrees, tops
 from muster._teams.board import Board
 from muster._teams.plan import Layout, Plan
+from muster._teams.records import record_of
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
 
@@ -127,7 +128,7 @@ def test_a_node_leaves_the_top_as_soon_as_its_rows_are_known_to_fit(monkeypatch,
     X = numpy.random.default_rng(0).random((20_000, 8))
     y, weights = X[:, 0] + X[:, 1] / 4, numpy.where(X[:, 0] > 0.9, 30.5, 1.5) if has_weights else None
     lay_out(monkeypatch, layout_of(1, pack_rows=12_000))
-    packs = counted(monkeypatch, subtrees, "grow", lambda _desk, _binning, pack: (pack.roots[0].depth, pack.rows))
+    packs = counted(monkeypatch, subtrees, "grow", lambda _desk, _plan, pack: (pack.roots[0].depth, pack.rows))
     RandomForestRegressor(1, bootstrap=False, growth="levels", random_state=0).fit(X, y, weights)
     depths, rows = zip(*packs)
     assert max(rows) <= 12_000
@@ -141,6 +142,23 @@ def test_rows_move_only_if_the_histograms_that_are_left_would_weigh_more(monkeyp
     moved = counted(monkeypatch, subtrees, "move")
     RandomForestClassifier(1, max_depth=depth, growth="levels", random_state=0).fit(X, X[:, :10].sum(axis=1) > 5)
     assert bool(moved) == moves
+
+
+@pytest.mark.parametrize("features", [1, 30, 700])
+def test_moved_rows_take_fewer_bytes_and_may_be_unlike_the_sample(monkeypatch, features):
+    X = numpy.random.default_rng(0).choice(3, (3000, features), p=[0.9, 0.05, 0.05])
+    lay_out(monkeypatch, layout_of(1))
+    plans = []
+    counted(monkeypatch, Plan, "load", lambda plan, _shelf, _share: plans.append(plan))
+    RandomForestClassifier(1, max_depth=1, growth="levels").fit(X, X[:, 0] > 0)
+    coder, size = plans[0].coder, record_of(plans[0].binning).itemsize
+    odd = numpy.random.default_rng(1).integers(256, size=(3000, size), dtype=numpy.uint8)
+    usual = numpy.pad(X, [(0, 0), (0, size - features)]).astype(numpy.uint8)
+    coded, starts = coder.encode(numpy.concatenate([usual, odd]), numpy.array([0, 3000, 6000]))
+    for records, start in zip([usual, odd], starts):
+        decoded = coder.decode(numpy.frombuffer(bytes(coded[start:]), numpy.uint8), 3000)
+        assert (numpy.column_stack([decoded.bins, decoded.lots.copies]) == records[:, : features + 1]).all()
+    assert starts[1] / 3000 < 5 + size / 5
 
 
 def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, expected, tmp_path, monkeypatch):

@@ -40,7 +40,7 @@ def load_survey_loops() -> None:
 
 
 def _load_teams_loops(binning: Binning) -> None:
-    from .loops import histograms, sweeps
+    from .loops import codes, histograms, sweeps
 
     share, rule, none = binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE)), binning.rule, numpy.zeros(0, numpy.int64)
     layout, found = (none, none.reshape(0, 4)), none.reshape(0, histograms.SUMS)
@@ -49,6 +49,8 @@ def _load_teams_loops(binning: Binning) -> None:
     sweeps.add_rows((cells, cells, share.classes, share.amounts), outline, layout, rule, room, none)
     sweeps.find_places(cells, cells, outline, room, places, none)
     sweeps.deal_rows((share.bins,) * 4, places, none, share.bins)
+    codes.encode(share.bins[:0], none.astype(numpy.uint16), cells, 0)
+    codes.decode(numpy.frombuffer(b"", numpy.uint8), none.astype(numpy.uint16), room.rows, share.bins[:0])
     histograms.find_splits(none, layout, (none, binning.middles), rule, (none, none), found, found.view(numpy.float64))
     histograms.choose_entries(none, 0, 0, none)
     histograms.is_open(numpy.zeros(rule.channels, numpy.int64), 0, rule)

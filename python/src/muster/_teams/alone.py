@@ -26,22 +26,22 @@ def grow_alone(desk: Desk, plan: Plan) -> Iterator[Parcel]:
 
 class _Alone:
     def __init__(self, desk: Desk, shelf: SharedShelf, plan: Plan) -> None:
-        self._desk, self._shelf, self._binning = desk, shelf, plan.binning
+        self._desk, self._shelf, self._plan = desk, shelf, plan
         self._shares, self._numbers = Shares(partial(plan.load, shelf)), range(plan.layout.shares)
 
     def decide(self, step: int, own: Pass, decide: Callable[[Array], Array]) -> Array:
-        count = partial(own.census.sums_in, self._binning)
+        count = partial(own.census.sums_in, self._plan.binning)
         totals = self._shares.use(0, count)
         for share in self._numbers[1:]:
             totals += self._shares.use(share, count)
         return decide(totals)
 
     def move(self, step: int, outlines: Sequence[Outline]) -> list[list[Moved]]:
-        move = partial(subtrees.move_all, self._shelf, self._binning, outlines)
+        move = partial(subtrees.move_all, self._shelf, self._plan, outlines)
         return [self._shares.use(share, move) for share in self._numbers]
 
     def grow(self, step: int, packs: Sequence[Pack]) -> list[Parcel]:
-        return [subtrees.grow(self._desk, self._binning, pack) for pack in packs]
+        return [subtrees.grow(self._desk, self._plan, pack) for pack in packs]
 
     def is_reported(self, tree: int) -> bool:
         return False

@@ -22,7 +22,7 @@ from .shares import Shares
 
 class Chores:
     def __init__(self, board: Board, desk: Desk, plan: Plan) -> None:
-        self._board, self._desk, self._binning = board, desk, plan.binning
+        self._board, self._desk, self._plan = board, desk, plan
         self.shares = Shares(partial(plan.load, board.shelf))
         #: Whether it has written something after its batch was over.
         self.was_late = False
@@ -35,7 +35,7 @@ class Chores:
             return
         if step.kind == COUNT:
             census, window = self._board.shelf.get(terms)
-            sums = self.shares.use(party, partial(census.sums_in, self._binning))[window]
+            sums = self.shares.use(party, partial(census.sums_in, self._plan.binning))[window]
         elif step.key(party) not in found:
             if step.kind == MOVE:
                 self._move(step, party, self._board.shelf.get(terms))
@@ -51,12 +51,12 @@ class Chores:
         self._clear_if_late(step)
 
     def _move(self, step: Step, share: int, outlines: Any) -> None:
-        moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._binning, outlines))
+        moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._plan, outlines))
         self._record(step, share, moved, [own.name for own in moved if own.name])
 
     def _grow(self, step: Step, party: int, pack: subtrees.Pack) -> None:
         try:
-            name = subtrees.grow(self._desk, self._binning, pack)
+            name = subtrees.grow(self._desk, self._plan, pack)
         except LostError:
             if not self._board.is_reported(pack.tree):  # Otherwise it is so late that its rows have been freed.
                 raise

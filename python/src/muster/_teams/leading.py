@@ -16,7 +16,8 @@ from .._run.threads import map_on_threads
 from .alone import grow_alone
 from .board import PERMITS, Board
 from .members import take_part
-from .plan import Layout, Plan, record_of
+from .plan import Layout, Plan
+from .records import record_of
 
 _CALLS_AT_ONCE, _ITEMS_OF_A_CALL = 16, 10_000
 
@@ -26,7 +27,7 @@ def grow_in_teams(staff: Staff, digest: str, binning: Binning, parts: Sequence[P
     layout = Layout.of(binning, rows, 1 if isinstance(staff, Here) else staff.size, staff.memory)
     if isinstance(staff, Job) and staff.place.folder is None:  # Each line's moved rows take room in the cluster.
         layout = layout._replace(lines=min(layout.lines, layout.holders), group=min(layout.group, 2))
-    plan = Plan(layout, binning, parts)
+    plan = Plan.of(layout, binning, parts, staff.shelf)
     logging.getLogger("muster").debug("teams: %s", layout)
     if isinstance(staff, Here):
         return grow_alone(staff.desk, plan)

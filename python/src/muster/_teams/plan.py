@@ -6,11 +6,11 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import numpy
-
 from .._forest.binning import Binned, Binning
 from .._forest.front import Part, rows_between
 from .._forest.shelf import Shelf
+from .._run.threads import map_on_threads
+from .records import Coder, record_of
 
 #: How many shares a worker holds at most, and its memory over one share.
 SHARES_HELD, _SHARES_TO_MEMORY = 3, 8
@@ -28,6 +28,8 @@ _MOST_SHARES = 128
 _ROWS_OF_A_CHORE, _MOST_TREES_OF_A_CHORE = 1_000_000, 32
 #: A worker counts, moves and grows at once, and each of a tree's steps lasts about two chores' time.
 _LINES_OF_A_HOLDER = 6
+#: For the codes of moved rows: so many rows of each of so many parts.
+_SAMPLED_ROWS, _SAMPLED_PARTS = 4096, 8
 
 
 class Layout(NamedTuple):
@@ -71,6 +73,18 @@ class Plan(NamedTuple):
     layout: Layout
     binning: Binning
     parts: Sequence[Part]
+    coder: Coder
+
+    @staticmethod
+    def of(layout: Layout, binning: Binning, parts: Sequence[Part], shelf: Shelf) -> Plan:
+        """Every driver makes the same codes, so it can use the rows that moved under an earlier one."""
+
+        def sample(part: Part) -> Binned:
+            binned: Binned = shelf.get(part.binned)
+            return binned.part(slice(None, None, math.ceil(part.row_count / _SAMPLED_ROWS)))
+
+        some = parts[:: math.ceil(len(parts) / _SAMPLED_PARTS)]
+        return Plan(layout, binning, parts, Coder(binning, map_on_threads("muster-forest", len(some), sample, some)))
 
     @property
     def row_count(self) -> int:
@@ -86,15 +100,3 @@ class Plan(NamedTuple):
     def load(self, shelf: Shelf, share: int) -> Binned:
         first, end = (self.row_count * each // self.layout.shares for each in (share, share + 1))
         return Binned.together(list(rows_between(shelf, self.parts, slice(first, end))))
-
-
-def record_of(binning: Binning) -> numpy.dtype[numpy.void]:
-    """Of a drawn row on its way to a subtree's worker."""
-    return numpy.dtype(
-        [
-            ("bins", numpy.uint8, (binning.row_bytes,)),
-            ("draws", numpy.uint8),
-            ("class", numpy.min_scalar_type(binning.rule.classes), (min(1, binning.rule.classes),)),
-            ("amounts", numpy.int64, (binning.amount_count,)),
-        ]
-    )

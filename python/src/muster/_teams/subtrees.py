@@ -7,18 +7,20 @@ from typing import NamedTuple
 
 import numpy
 
-from .._forest.binning import Binned, Binning
+from .._forest.binning import Binned
 from .._forest.loops import sweeps
+from .._forest.loops.codes import SLACK
 from .._forest.loops.layout import LEFT_CHILD, Array
-from .._forest.rows import Lots
 from .._forest.shelf import Parcel, SharedShelf
 from .._forest.staff import Desk
 from .._forest.table import Table, Tree
 from .._run.threads import map_on_threads
-from .plan import record_of
+from .plan import Plan
+from .records import sorted_records
 from .tops import Outline, Root, Top
 
 _READS_AT_ONCE = 8
+_ROWS, _BYTES = range(2)
 
 
 class Moved(NamedTuple):
@@ -26,7 +28,7 @@ class Moved(NamedTuple):
 
     #: None if there are none.
     name: str | None
-    #: Where each subtree's rows begin, and the last one's end.
+    #: The rows and the bytes before each subtree's, and before the end.
     firsts: Array
 
 
@@ -36,33 +38,28 @@ class Pack(NamedTuple):
     rows: int
     tree: int
     roots: list[Root]
-    #: By share: its object, and where there each subtree's rows begin, and the last one's end.
+    #: By share, from what it has moved.
     names: list[str | None]
     firsts: Array
 
 
-def move_all(shelf: SharedShelf, binning: Binning, outlines: Sequence[Outline], share: Binned) -> list[Moved]:
-    return [move(shelf, binning, outline, share) for outline in outlines]
+def move_all(shelf: SharedShelf, plan: Plan, outlines: Sequence[Outline], share: Binned) -> list[Moved]:
+    return [move(shelf, plan, outline, share) for outline in outlines]
 
 
-def move(shelf: SharedShelf, binning: Binning, outline: Outline, share: Binned) -> Moved:
+def move(shelf: SharedShelf, plan: Plan, outline: Outline, share: Binned) -> Moved:
     """The outline's places are the subtrees' numbers."""
-    (draws, terms, room), record = outline.sweep_of(binning, share), record_of(binning)
+    draws, terms, room = outline.sweep_of(plan.binning, share)
     subtrees, counts = numpy.full(len(draws), -1, numpy.int32), numpy.zeros(outline.places.max() + 1, numpy.int64)
     sweeps.find_places(share.bins.ravel(), draws, terms, room, subtrees, counts)
     firsts = numpy.append(0, counts.cumsum())
-    if not firsts[-1]:
-        return Moved(None, firsts)
-    fields = share.bins, draws, share.classes.astype(record["class"].base), share.amounts
-    in_bytes = [field.ravel().view(numpy.uint8).reshape(len(draws), field.nbytes // len(draws)) for field in fields]
-    records = numpy.empty((firsts[-1], record.itemsize), numpy.uint8)
-    sweeps.deal_rows(tuple(in_bytes), subtrees, firsts.copy(), records)
-    return Moved(shelf.write(records.ravel().data), firsts)
+    coded, starts = plan.coder.encode(sorted_records(plan.binning, share, draws, subtrees, firsts), firsts)
+    return Moved(shelf.write(coded) if firsts[-1] else None, numpy.column_stack([firsts, starts]))
 
 
 def packs_of(tree: int, top: Top, by_share: Sequence[Moved], most_rows: int) -> list[Pack]:
     names, firsts = [own.name for own in by_share], numpy.array([own.firsts for own in by_share])
-    before, packs, first = firsts.sum(axis=0), [], 0
+    before, packs, first = firsts[..., _ROWS].sum(axis=0), [], 0
     while first < len(top.subtrees):
         end = max(first + 1, int(before.searchsorted(before[first] + most_rows, "right")) - 1)
         rows = int(before[end] - before[first])
@@ -71,28 +68,22 @@ def packs_of(tree: int, top: Top, by_share: Sequence[Moved], most_rows: int) -> 
     return packs
 
 
-def grow(desk: Desk, binning: Binning, pack: Pack) -> Parcel:
+def grow(desk: Desk, plan: Plan, pack: Pack) -> Parcel:
     """Of its subtrees, by their roots' nodes."""
-    shelf, record, recipe = desk.shelf, record_of(binning), binning.recipe._replace(bootstrap=False)
+    shelf, recipe, grown = desk.shelf, plan.binning.recipe._replace(bootstrap=False), {}
     assert isinstance(shelf, SharedShelf)
 
     def read(share: int) -> list[Array]:
-        name, firsts = pack.names[share], pack.firsts[share]
-        start, end = (int(row) * record.itemsize for row in firsts[[0, -1]])
-        data = shelf.read(name, start, end) if name and start < end else b""
-        return numpy.split(numpy.frombuffer(data, record, firsts[-1] - firsts[0]), firsts[1:-1] - firsts[0])
+        name, starts = pack.names[share], pack.firsts[share, :, _BYTES].tolist()
+        size = starts[-1] - starts[0] + SLACK
+        data = shelf.read(name, starts[0], starts[0] + size) if name and size > SLACK else bytes(SLACK)
+        return [numpy.frombuffer(data, numpy.uint8, size)[start - starts[0] :] for start in starts[:-1]]
 
-    fetched, grown = map_on_threads("muster-forest", _READS_AT_ONCE, read, range(len(pack.names))), {}
-    for root, records in zip(pack.roots, zip(*fetched)):
-        table = Table(recipe, binning, sum(map(len, records)), map(_as_binned, filter(len, records)), desk.memory)
-        grown[root.node] = table.grow(root.key, root.depth)
+    fetched = map_on_threads("muster-forest", _READS_AT_ONCE, read, range(len(pack.names)))
+    for root, coded, rows in zip(pack.roots, zip(*fetched), numpy.diff(pack.firsts[..., _ROWS]).T.tolist()):
+        parts = (plan.coder.decode(own, count) for own, count in zip(coded, rows) if count)
+        grown[root.node] = Table(recipe, plan.binning, sum(rows), parts, desk.memory).grow(root.key, root.depth)
     return shelf.put(grown, apart=True)
-
-
-def _as_binned(records: Array) -> Binned:
-    """Whose rows are taken as often as they have copies."""
-    lots = Lots(numpy.empty(0, numpy.uint64), records["draws"], None)
-    return Binned(records["bins"], lots, records["class"].ravel().astype(numpy.int32), records["amounts"].copy())
 
 
 def grafted(top: Top, below: dict[int, Tree], channels: int) -> Tree:

@@ -12,7 +12,8 @@ from .._forest.binning import Binned, Binning
 from .._forest.loops import histograms, sweeps
 from .._forest.loops.histograms import MERIT, ROWS, SUMS
 from .._forest.loops.layout import FEATURE, GAP, LEFT_CHILD, Array
-from .plan import Plan, record_of
+from .plan import Plan
+from .records import record_of
 
 #: Of one share's histograms in one round: 8 MiB, which the smallest nodes take.
 SUMS_OF_A_ROUND = 1 << 20

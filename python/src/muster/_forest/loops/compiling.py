@@ -128,3 +128,23 @@ def transpose_square(_: Any, source: Any, start: Any, step: Any, out: Any, out_s
             builder.store(builder.extract_element(lines, word(number)), line(3, number), align=1)
 
     return numba.void(source, numba.int64, numba.int64, out, numba.int64, numba.int64), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def load_word(_: Any, array: Any, index: Any) -> Any:
+    """The eight bytes that begin at any element."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        address = builder.bitcast(_address(context, builder, signature, arguments), ir.IntType(64).as_pointer())
+        return builder.load(address, align=1)
+
+    return numba.int64(array, numba.int64), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def store_word(_: Any, array: Any, index: Any, word: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        address = builder.bitcast(_address(context, builder, signature, arguments), ir.IntType(64).as_pointer())
+        builder.store(arguments[2], address, align=1)
+
+    return numba.void(array, numba.int64, numba.int64), emit
