@@ -4,15 +4,20 @@ from __future__ import annotations
 
 import logging
 import warnings
+from collections import deque
+from concurrent.futures import Future
 from typing import Any, Callable
 
 from .._errors import without_secrets
+from .._run.threads import Threads, settle
 from .recipe import Recipe
 from .shelf import Parcel, Shelf, StorageShelf
 from .table import Tree
 
 #: Of a driver's 2 GB.
 _MOST_FETCHED_BYTES = 1 << 30
+#: One at a time, the driver would fall behind a large fleet.
+_FETCHES_AT_ONCE = 4
 #: Of a leaf and its parent: at least so many on the shelf, and about so many in scikit-learn's form.
 BYTES_OF_A_LEAF, _PLAIN_BYTES_OF_A_LEAF = 40, 144
 _ABSURD_BYTES = 100 * 10**9
@@ -24,16 +29,24 @@ class Harvest:
     def __init__(self, shelf: Shelf) -> None:
         self._shelf = shelf
         self.parcels: list[Parcel] = []
-        self._fetched_bytes = 0
+        self._fetched_bytes = self._largest_bytes = 0
         self._left: list[str] = []
+        self._threads = Threads("muster-forest", _FETCHES_AT_ONCE)
+        self._fetching: deque[Future[Tree]] = deque()
 
     def take(self, parcel: Parcel) -> Callable[[], Tree]:
         self.parcels.append(parcel)
-        if self._fetched_bytes > _MOST_FETCHED_BYTES and self.can_leave and isinstance(parcel, str):
+        coming_bytes = len(self._fetching) * self._largest_bytes
+        if self._fetched_bytes + coming_bytes > _MOST_FETCHED_BYTES and self.can_leave and isinstance(parcel, str):
             return self.leave(parcel)
-        tree: Tree = self._shelf.get(parcel)
-        self._fetched_bytes += tree.splits.nbytes + tree.leaves.nbytes
-        return lambda: tree
+        if not self.can_leave:
+            tree: Tree = self._shelf.get(parcel)
+            return lambda: tree
+        fetch: Future[Tree] = Future()
+        self._fetching.append(fetch)
+        self._threads.run(settle, fetch, self._shelf.get, parcel)
+        self._await_fetches(leaving=_FETCHES_AT_ONCE if self._largest_bytes else 0)
+        return fetch.result
 
     @property
     def can_leave(self) -> bool:
@@ -45,6 +58,7 @@ class Harvest:
 
     def save_from_clearing(self) -> None:
         """The last thing that a fit does with its shelf."""
+        self._await_fetches(leaving=0)
         if self._left and isinstance(self._shelf, StorageShelf):
             self._shelf = kept = self._shelf.copied(self._left)
             logging.getLogger("muster").warning(
@@ -52,6 +66,12 @@ class Harvest:
                 " Delete that folder once you have saved the model",
                 without_secrets(kept.folder),
             )
+
+    def _await_fetches(self, leaving: int) -> None:
+        while len(self._fetching) > leaving:
+            tree = self._fetching.popleft().result()
+            size = tree.splits.nbytes + tree.leaves.nbytes
+            self._fetched_bytes, self._largest_bytes = self._fetched_bytes + size, max(self._largest_bytes, size)
 
 
 def most_leaves(recipe: Recipe, row_count: int) -> int:

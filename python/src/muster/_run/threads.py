@@ -52,23 +52,23 @@ class Threads:
             return None
 
 
+def settle(future: Future[T], function: Callable[[Any], T], item: object) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(function(item))
+        except BaseException as error:
+            future.set_exception(error)
+
+
 @contextmanager
 def on_threads(name: str, most: int, function: Callable[[Any], T], items: Iterable[Any]) -> Iterator[list[Future[T]]]:
     """Leaving the block cancels the items that have not begun, and does not wait for the others."""
-
-    def call(future: Future[T], item: object) -> None:
-        if future.set_running_or_notify_cancel():
-            try:
-                future.set_result(function(item))
-            except BaseException as error:
-                future.set_exception(error)
-
     threads = Threads(name, most)
     futures: list[Future[T]] = []
     try:
         for item in items:
             futures.append(Future())
-            threads.run(call, futures[-1], item)
+            threads.run(settle, futures[-1], function, item)
         yield futures
     finally:
         for future in futures:
