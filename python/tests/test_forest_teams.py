@@ -33,15 +33,15 @@ def lay_out(monkeypatch, layout):
     monkeypatch.setattr(Layout, "of", lambda *_: layout)
 
 
-def layout_of(shares, *, places=1, holders=1, lines=1, batch=1, group=1, pack_rows=5000):
-    return Layout(shares, places, holders, lines, batch, group, pack_rows)
+def layout_of(shares, *, places=1, holders=1, at_once=1, batch=1, group=1, pack_rows=5000):
+    return Layout(shares, places, holders, at_once, at_once, batch, group, pack_rows)
 
 
-def drawn_layout(seed, rows, lines=1):
+def drawn_layout(seed, rows, at_once=1):
     random = numpy.random.default_rng([seed, 1])
     shares, batch, group, holders = random.integers(1, [min(rows, 5) + 1, 4, 4, 4]).tolist()
     pack_rows = max(2, rows // int(random.choice([1, 4, 30])))
-    return Layout(shares, int(random.integers(shares)) + 1, holders, lines, batch, group, pack_rows)
+    return Layout(shares, int(random.integers(shares)) + 1, holders, at_once, at_once, batch, group, pack_rows)
 
 
 @pytest.mark.parametrize("seed", range(112))
@@ -57,7 +57,7 @@ def test_any_layout_gives_the_trees_of_growing_depth_first(monkeypatch, seed):
 def test_so_do_any_teams_with_any_number_of_workers(run, monkeypatch, tmp_path, seed):
     forest, data = drawn_forest(seed, trees=5)
     expected = nodes_of(forest.fit(*data))
-    lay_out(monkeypatch, drawn_layout(seed, len(data[1]), lines=1 + seed % 3))
+    lay_out(monkeypatch, drawn_layout(seed, len(data[1]), at_once=1 + seed % 3))
     monkeypatch.setattr(shelf, "_CHUNK_BYTES", 5000)
     with on_threads([1, 2, 7, 4][seed % 4], storage=tmp_path if seed % 5 % 2 else None) as night:
         assert nodes_of(forest.set_params(run=night).fit(*data)) == expected
@@ -118,7 +118,7 @@ def test_small_heaps_take_a_wide_tables_rounds(request, monkeypatch):
     X = numpy.random.default_rng(0).random((2000, 1200))
     forest = RandomForestRegressor(32, max_depth=1, max_features=None, growth="levels", random_state=0)
     expected = nodes_of(forest.fit(X, X.sum(axis=1)))
-    lay_out(monkeypatch, layout_of(2, places=2, lines=2, batch=16, group=16, pack_rows=2))
+    lay_out(monkeypatch, layout_of(2, places=2, at_once=2, batch=16, group=16, pack_rows=2))
     with muster.Run("small heaps", workers=2, cluster=nodes) as run:
         assert nodes_of(forest.set_params(run=run).fit(X, X.sum(axis=1))) == expected
 
@@ -162,7 +162,7 @@ def test_moved_rows_take_fewer_bytes_and_may_be_unlike_the_sample(monkeypatch, f
 
 
 def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, expected, tmp_path, monkeypatch):
-    lay_out(monkeypatch, layout_of(2, batch=3))
+    lay_out(monkeypatch, layout_of(2, batch=6))
     names, waiting, totals, move = [], [], [], subtrees.move
     given = counted(monkeypatch, Allreduce, "contribute", lambda own, *_: own)
 
@@ -180,7 +180,7 @@ def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, ex
 
 
 def test_a_throttled_fleet_gives_each_place_one_worker_first(run, lake, expected, monkeypatch):
-    lay_out(monkeypatch, layout_of(2, places=2, holders=3, lines=3))
+    lay_out(monkeypatch, layout_of(2, places=2, holders=3, at_once=3))
     allowed, places = threading.Semaphore(2), counted(monkeypatch, members._Member, "serve", lambda _, place: place)
 
     def launch(event):
@@ -194,12 +194,12 @@ def test_a_throttled_fleet_gives_each_place_one_worker_first(run, lake, expected
 
 @pytest.mark.parametrize("step", [(tops.Census, "sums_in"), (subtrees, "move"), (subtrees, "grow")])
 def test_a_worker_that_is_stuck_in_a_chore_holds_up_only_that_tree(run, lake, expected, monkeypatch, step):
-    lay_out(monkeypatch, layout_of(2, places=2, holders=2, lines=2))
+    lay_out(monkeypatch, layout_of(2, places=2, holders=2, at_once=2))
     first, take_step, reported = threading.Lock(), getattr(*step), counted(monkeypatch, Board, "report")
 
     def stuck_once(*arguments):
         if first.acquire(blocking=False):
-            eventually(lambda: reported[None] == 3)  # All of the other line's trees.
+            eventually(lambda: reported[None] >= 5)
         return take_step(*arguments)
 
     monkeypatch.setattr(*step, stuck_once)
@@ -226,6 +226,45 @@ def test_another_does_a_chore_whose_worker_stays_stuck(run, lake, monkeypatch, s
         assert fitted(lake, night, trees=1) == expected
 
 
+def test_tops_grow_while_earlier_trees_rows_move_and_few_trees_move_at_once(run, lake, expected, monkeypatch):
+    lay_out(monkeypatch, layout_of(2, places=2, holders=2, at_once=2))
+    topped, reported, seen = counted(monkeypatch, captains, "grow_tops"), counted(monkeypatch, Board, "report"), []
+    moving, move = set(), subtrees.move
+
+    def after_all_tops(shelf, plan, outline, share):
+        eventually(lambda: topped[None] == 6)
+        moving.add(outline.seed)
+        seen.append(len(moving) - reported[None])
+        return move(shelf, plan, outline, share)
+
+    monkeypatch.setattr(subtrees, "move", after_all_tops)
+    with on_threads(4) as night:
+        assert fitted(lake, night) == expected
+    assert max(seen) == 2
+
+
+def test_near_the_end_another_grows_a_late_pack_and_closing_does_not_wait(run, lake, monkeypatch, tmp_path):
+    expected, first, grow = fitted(lake, trees=1), threading.Lock(), subtrees.grow
+    lay_out(monkeypatch, layout_of(2, places=2, at_once=2))
+    monkeypatch.setattr(captains, "_LEAST_PATIENCE_SECONDS", 10**6)
+    is_closed, late = threading.Event(), []
+
+    def late_once(*arguments):
+        grown = grow(*arguments)
+        if first.acquire(blocking=False):
+            late.append(threading.current_thread())
+            late.append(is_closed.wait(60))
+        return grown
+
+    monkeypatch.setattr(subtrees, "grow", late_once)
+    with on_threads(2, storage=tmp_path) as night:
+        assert fitted(lake, night, trees=1) == expected
+    is_closed.set()
+    late[0].join()
+    assert late[1]
+    assert not list(tmp_path.glob("*/*"))
+
+
 def test_workers_that_have_time_for_one_chore_each_finish_the_forest(run, lake, monkeypatch):
     expected = fitted(lake, trees=1)
     lay_out(monkeypatch, layout_of(2, places=2, pack_rows=15_000))
@@ -237,7 +276,7 @@ def test_workers_that_have_time_for_one_chore_each_finish_the_forest(run, lake, 
 
 
 def test_a_new_captain_repeats_no_chore_and_no_decision(run, lake, monkeypatch):
-    expected, post, lead = fitted(lake, trees=3), captains._Captain._post, members.lead
+    expected, post, lead = fitted(lake, trees=3), captains._Captain._post, captains._lead
     lay_out(monkeypatch, layout_of(2, batch=3))
 
     def leaving(*arguments):
@@ -250,7 +289,7 @@ def test_a_new_captain_repeats_no_chore_and_no_decision(run, lake, monkeypatch):
                 return lead(*arguments)
 
     monkeypatch.setattr(captains._Captain, "_post", leaving)
-    monkeypatch.setattr(members, "lead", one_after_another)
+    monkeypatch.setattr(captains, "_lead", one_after_another)
     decided = counted(monkeypatch, tops.Tops, "decide", lambda _, own, totals: totals.tobytes())
     done = counted(monkeypatch, chores.Chores, "do", lambda _, item: tuple(item))
     with on_threads() as night:
@@ -260,15 +299,15 @@ def test_a_new_captain_repeats_no_chore_and_no_decision(run, lake, monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_chores_and_lines_that_are_given_twice_or_late_change_no_bit(run, monkeypatch, tmp_path, seed):
+def test_chores_and_batches_that_are_given_twice_or_late_change_no_bit(run, monkeypatch, tmp_path, seed):
     """As when a worker freezes until its leases have lapsed, and then carries on."""
     forest, data = drawn_forest([1, 2, 4, 5, 9, 10, 11, 14][seed], trees=4)
     expected, chance, put_all = nodes_of(forest.fit(*data)), Random(seed), Queue.put_all
-    lay_out(monkeypatch, drawn_layout(seed, len(data[1]), lines=1 + seed % 2)._replace(holders=3))
+    lay_out(monkeypatch, drawn_layout(seed, len(data[1]), at_once=2 + seed % 2)._replace(holders=3))
 
     def some_twice(queue, items):
-        is_work = "teams-" in queue.name and not queue.name.endswith("seats")
-        copies = [item for item in items if is_work and (queue.name.endswith("lines") or chance.random() < 0.3)]
+        is_work = "teams-" in queue.name and not queue.name.endswith(("seats", "topping", "moving"))
+        copies = [item for item in items if is_work and (queue.name.endswith("unbegun") or chance.random() < 0.3)]
         return put_all(queue, [*items, *copies])
 
     def sometimes_late(step):

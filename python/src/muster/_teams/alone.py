@@ -41,7 +41,7 @@ class _Alone:
         return [self._shares.use(share, move) for share in self._numbers]
 
     def grow(self, step: int, packs: Sequence[Pack]) -> list[Parcel]:
-        return [subtrees.grow(self._desk, self._plan, pack) for pack in packs]
+        return [self._shelf.put(subtrees.grow(self._desk, self._plan, pack), apart=True) for pack in packs]
 
     def is_reported(self, tree: int) -> bool:
         return False

@@ -38,15 +38,17 @@ class Board:
         self.shelf, self._jobs_map = place.shelf(client), client.map(place.name)
         #: A worker holds an item of this for as long as it stays. Item N stands for place N modulo their number.
         self.seats = client.queue(f"{self._name}/seats")
-        #: A captain holds one until that line's batches are done.
-        self.lines = client.queue(f"{self._name}/lines")
+        #: Each batch goes through the one and then the other. Its captain holds it meanwhile.
+        self.unbegun, self.topped = (client.queue(f"{self._name}/{own}") for own in ("unbegun", "topped"))
+        #: Only a worker that holds an item of these takes batches from those, which bounds how many are under way.
+        self.topping, self.moving = (client.queue(f"{self._name}/{own}") for own in ("topping", "moving"))
         self.packs = client.queue(f"{self._name}/packs")
         #: Places that have chores, but no worker.
         self.visits = client.queue(f"{self._name}/visits")
 
     @property
     def finished(self) -> Latch[Blocking]:
-        """It counts the lines."""
+        """It counts the batches."""
         return self._client.latch(f"{self._name}/finished")
 
     def chores(self, kind: str, place: int) -> Queue[Blocking]:
@@ -68,14 +70,3 @@ class Board:
 
     def is_reported(self, number: int) -> bool:
         return patiently(self._jobs_map.get, self._order.key_of(number)) is not None
-
-    def batch_of(self, line: int) -> int:
-        """The one that is under way."""
-        return int(patiently(self._jobs_map.get, self._key_of(line)) or line)
-
-    def go_on_to(self, line: int, batch: int) -> None:
-        patiently(self._jobs_map.merge, self._key_of(line), batch, "max")
-
-    def _key_of(self, line: int) -> str:
-        """It sorts before the trees' keys."""
-        return f"{self._order.name}#{line}"

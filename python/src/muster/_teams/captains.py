@@ -1,4 +1,4 @@
-"""A worker as the captain of a line of batches. It posts their chores, waits for them, and decides."""
+"""A worker as the captain of a batch of trees. It posts chores, waits for them, and decides."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ import logging
 import pickle
 import time
 from collections.abc import Iterable, Sequence
+from functools import partial
 from typing import Any, Callable
 
 import numpy
@@ -19,60 +20,79 @@ from .._run.board import patiently
 from .._run.threads import map_on_threads
 from .board import COUNT, MOVE, PACK, PERMITS, Board, Step
 from .plan import Plan
-from .program import grow_batch
+from .program import grow_batch, grow_tops
 from .subtrees import Moved, Pack
 from .tops import Outline, Pass
 
 #: Longer decisions wait on the shelf, since they are kept to their batch's end.
 _MOST_DECIDED_BYTES = 4 << 10
-_LOOK_EVERY_SECONDS = 1.0
+_LOOK_EVERY_SECONDS = 0.5
 _CALLS_AT_ONCE, _ITEMS_OF_A_CALL = 16, 64
-#: A chore is late once its step has taken so many times as long as the others needed, and at least so many seconds.
+#: A chore is late once its step has taken so many times as long as most others needed, and at least so many seconds.
 _LATE_AT_TIMES, _LEAST_PATIENCE_SECONDS = 3, 10.0
-#: While none is done.
+#: The same near the fit's end, when workers are idle anyway.
+_LATE_AT_TIMES_IN_HASTE = 1.5
+#: Until most are done.
 _FIRST_PATIENCE_SECONDS = 60.0
 
 
 class _Overtaken(Exception):
-    """Another captain has been given the line, as this one seemed dead, and has got further."""
+    """Another captain has been given the batch, as this one seemed dead, and has got further."""
 
 
-def lead(board: Board, plan: Plan, line: int, check: Callable[[], None]) -> None:
-    """Two captains may have one line for a while, and then get the same results. `check` raises to make it leave."""
-    batch = line
-    while (batch := max(batch, board.batch_of(line))) in plan.batches:
+def lead_tops(board: Board, plan: Plan, batch: int, check: Callable[[], None]) -> None:
+    """Two captains may have one batch for a while, and then get the same results. `check` raises to make it leave."""
+    _lead(board, plan, batch, check, lambda captain: grow_tops(captain, plan, batch))
+    patiently(board.topped.put, batch)
+
+
+def lead_subtrees(board: Board, plan: Plan, batch: int, check: Callable[[], None]) -> None:
+    """It finds the tops' decisions in the batch's notes."""
+
+    def finish(captain: _Captain) -> None:
+        for number, tree in grow_batch(captain, board.shelf, plan, batch):
+            board.report(number, tree)
+
+    _lead(board, plan, batch, check, finish)
+    patiently(board.notes(batch).delete)
+    patiently(board.finished.count_down, batch)
+
+
+def _lead(board: Board, plan: Plan, batch: int, check: Callable[[], None], body: Callable[[_Captain], object]) -> None:
+    while not board.is_reported(plan.trees_of(batch)[-1]):
         check()
         captain = _Captain(board, plan, batch, check)
         try:
-            for number, tree in grow_batch(captain, board.shelf, plan, batch):
-                board.report(number, tree)
+            body(captain)
         except _Overtaken:
-            if board.batch_of(line) == batch:
-                continue
-        except LostError:
-            if not captain.is_late():
-                raise
             continue
-        board.go_on_to(line, batch + plan.layout.lines)
-        patiently(board.notes(batch).delete)
-        batch += plan.layout.lines
-    patiently(board.finished.count_down, line)
+        except LostError:
+            if captain.is_late():
+                continue
+            raise
+        return
 
 
 class _Patience:
-    """Tells when to post a step's last chores again, in case their workers live but are stuck."""
+    """Tells when to post a step's last chores again, as their workers are slow or stuck."""
 
-    def __init__(self, parties: int) -> None:
-        self._start, self._missing, self._seconds = time.monotonic(), parties, _FIRST_PATIENCE_SECONDS
+    def __init__(self, parties: int, is_in_haste: Callable[[], bool]) -> None:
+        self._start, self._parties, self._is_in_haste = time.monotonic(), parties, is_in_haste
+        #: How long it had waited when most were done, or when it last posted any again.
+        self._usual: float | None = None
         self._heads: dict[int, object] = {}
         self.repeats = 0
 
     def late_among(self, missing: Sequence[int]) -> Sequence[int]:
         waited = time.monotonic() - self._start
-        is_late = len(missing) == self._missing and waited > self._seconds
-        if is_late or len(missing) != self._missing:
-            self._missing, self._seconds = len(missing), max(_LEAST_PATIENCE_SECONDS, _LATE_AT_TIMES * waited)
-        self.repeats += is_late
+        if self._usual is None:
+            is_late = waited > _FIRST_PATIENCE_SECONDS
+            self._usual = waited if 2 * len(missing) <= self._parties else None
+        else:
+            is_hasty = waited > _LATE_AT_TIMES_IN_HASTE * self._usual and not self.repeats and self._is_in_haste()
+            is_late = is_hasty or waited > max(_LEAST_PATIENCE_SECONDS, _LATE_AT_TIMES * self._usual)
+        if is_late:
+            self._usual, self.repeats = waited, self.repeats + 1
         return missing if is_late else ()
 
     def is_stuck(self, party: int, head: object) -> bool:
@@ -84,11 +104,11 @@ class _Patience:
 class _Captain:
     def __init__(self, board: Board, plan: Plan, batch: int, check: Callable[[], None]) -> None:
         self._board, self._layout, self._batch, self._check = board, plan.layout, batch, check
-        self._notes = board.notes(batch)
+        self._notes, self._last_tree = board.notes(batch), plan.trees_of(batch)[-1]
         #: What earlier captains have left.
         self._found = patiently(lambda: dict(self._notes.items()))
         #: The last tree of the group that it is at.
-        self._tree: int | None = None
+        self._tree = self._last_tree
 
     def is_reported(self, tree: int) -> bool:
         self._tree = tree
@@ -96,7 +116,7 @@ class _Captain:
 
     def is_late(self) -> bool:
         """Whether another has finished its group, and so may have freed what it reads."""
-        return self._tree is not None and self._board.is_reported(self._tree)
+        return self._board.is_reported(self._tree)
 
     def decide(self, step: int, own: Pass, decide: Callable[[Array], Array]) -> Array:
         steps = [Step(self._batch, COUNT, step, window, self._layout.shares) for window in range(len(own.windows))]
@@ -152,7 +172,7 @@ class _Captain:
                 patiently(totals.delete)
                 raise DidNotHappenError(Status.FULL, error.message) from None
 
-        patience = _Patience(step.parties)
+        patience = _Patience(step.parties, partial(self._is_in_haste, step))
         while (found := patiently(total)) is None:
             self._check()
             self._require_lead(step)
@@ -162,6 +182,11 @@ class _Captain:
         name, seconds = f"{step.kind}-{step.number}", time.monotonic() - start
         logging.getLogger("muster").debug("batch %d: %s took %.3f s", self._batch, name, seconds)
         return numpy.asarray(found)
+
+    def _is_in_haste(self, step: Step) -> bool:
+        """Whether few batches are left, and another worker could do the step's chores without a load."""
+        has_others = step.kind == PACK or self._layout.holders > 1
+        return has_others and 2 * patiently(self._board.finished.count) <= self._layout.moving
 
     def _post(self, step: Step, terms: object, packs: Sequence[Pack]) -> None:
         patiently(self._notes.set, step.key("terms"), self._board.shelf.put(terms))
@@ -199,7 +224,7 @@ class _Captain:
                 patiently(board.visits.put_all, deserted)
 
     def _require_lead(self, step: Step) -> None:
-        is_over = self._board.batch_of(self._batch % self._layout.lines) != self._batch
+        is_over = self._board.is_reported(self._last_tree)
         if is_over or patiently(self._notes.get, step.key("outcome")) is not None:
             self._clear(step)
             raise _Overtaken

@@ -6,7 +6,7 @@ import logging
 import pickle
 import time
 from functools import partial
-from typing import Any
+from typing import Any, Callable
 
 import numpy
 
@@ -21,11 +21,10 @@ from .shares import Shares
 
 
 class Chores:
-    def __init__(self, board: Board, desk: Desk, plan: Plan) -> None:
+    def __init__(self, board: Board, desk: Desk, plan: Plan, clear_if_ended: Callable[[], None]) -> None:
         self._board, self._desk, self._plan = board, desk, plan
         self.shares = Shares(partial(plan.load, board.shelf))
-        #: Whether it has written something after its batch was over.
-        self.was_late = False
+        self._clear_if_ended = clear_if_ended
 
     def do(self, item: list[Any]) -> None:
         step, party, start = Step(*item[:-2]), item[-2], time.monotonic()
@@ -56,11 +55,14 @@ class Chores:
 
     def _grow(self, step: Step, party: int, pack: subtrees.Pack) -> None:
         try:
-            name = subtrees.grow(self._desk, self._plan, pack)
+            grown = subtrees.grow(self._desk, self._plan, pack)
         except LostError:
             if not self._board.is_reported(pack.tree):  # Otherwise it is so late that its rows have been freed.
                 raise
-        else:
+            return
+        found = patiently(self._board.notes(step.batch).get_all, [step.key("terms"), step.key(party)])
+        if list(found) == [step.key("terms")]:  # Nobody waits for a pack that has lost, so it must write nothing.
+            name = self._board.shelf.put(grown, apart=True)
             self._record(step, party, name, [name])
 
     def _record(self, step: Step, party: int, result: object, names: list[str]) -> None:
@@ -75,5 +77,5 @@ class Chores:
         if step.key("terms") not in found:
             patiently(self._board.totals(step).delete)
         if not found:
-            self.was_late = True
             patiently(notes.delete)
+            self._clear_if_ended()

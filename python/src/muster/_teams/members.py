@@ -19,7 +19,7 @@ from .._objects import Leaser, Queue
 from .._run.board import patiently
 from .._run.serving import MARGIN
 from .board import COUNT, MOVE, PACK, PERMITS, Board
-from .captains import lead
+from .captains import lead_subtrees, lead_tops
 from .chores import Chores
 from .plan import Plan
 
@@ -61,19 +61,19 @@ def _given_back(leaser: Leaser[Blocking], lease: int | None) -> Iterator[None]:
 class _Member:
     def __init__(self, shift: Shift, board: Board, plan: Plan) -> None:
         self._shift, self._board, self._plan = shift, board, plan
-        self._chores = Chores(board, shift.desk, plan)
-        #: The last that it has led.
-        self._line: int | None = None
+        self._chores = Chores(board, shift.desk, plan, shift.clear_if_ended)
+        self._last_led: dict[object, int] = {}
+        #: Each lane's name, and what it holds while it has an item.
+        self._busy: list[tuple[str, threading.Lock]] = []
         self._errors: list[BaseException] = []
         self._ends_at = time.monotonic() + worker.seconds_left()
         #: From when on it begins nothing.
         self._leaves_at = math.inf
-        self._stopped, self._is_finished = threading.Event(), False
+        self._stopped, self._is_finished, self._is_over = threading.Event(), False, False
 
     def clear_if_ended(self) -> None:
-        if self._line is not None or self._chores.was_late:
-            batches = () if self._line is None else self._plan.batches[self._line :: self._plan.layout.lines]
-            self._shift.clear_if_ended(*(self._board.notes(batch).name for batch in batches))
+        if self._last_led:
+            self._shift.clear_if_ended(*(self._board.notes(batch).name for batch in self._last_led.values()))
 
     def holding(self, place: int) -> AbstractContextManager[None]:
         holders = self._board.holders(place)
@@ -84,22 +84,23 @@ class _Member:
         self._chores.shares.use(place, bool)  # Or its first chore would wait for that.
         if (limit := shift.clock.limit()) is not None:
             self._leaves_at = time.monotonic() + limit
-        lanes = [
-            self._start(COUNT, board.chores(COUNT, place), self._do),
-            self._start(MOVE, board.chores(MOVE, place), self._do),
-            self._start(PACK, board.packs, self._do),
-            self._start("captain", board.lines, self._lead),
-            self._start("visit", board.visits, self._visit),
-        ]
+        self._start(COUNT, board.chores(COUNT, place), self._do)
+        self._start(COUNT, board.chores(COUNT, place), self._do)  # A count spends half its time in calls.
+        self._start(MOVE, board.chores(MOVE, place), self._do)
+        self._start(PACK, board.packs, self._do)
+        self._start("captain", board.unbegun, partial(self._lead, lead_tops), board.topping)
+        self._start("captain", board.topped, partial(self._lead, lead_subtrees), board.moving)
+        self._start("visit", board.visits, self._visit)
         self._on_thread("watch", self._watch)
         try:
             while self._seconds_left():
                 self._stopped.wait(min(_LOOK_EVERY_SECONDS, self._seconds_left()))
         finally:
             self._stopped.set()
-        for busy in lanes:  # An idle one ends with its wait.
-            with busy:
-                pass
+        for name, busy in self._busy:  # An idle lane ends with its wait.
+            if name != PACK or not self._is_over:  # Then another has grown that pack, and closing need not wait.
+                with busy:
+                    pass
         if self._errors:
             raise self._errors[0]
         return self._is_finished
@@ -109,9 +110,12 @@ class _Member:
         wait = partial(self._board.finished.wait, limit=max(_LOOK_EVERY_SECONDS, seats / _LOOKS_A_SECOND))
         while not self._is_finished and self._seconds_left() and self._shift.is_wanted():
             self._is_finished = patiently(wait)
+        self._is_over = self._is_finished or not self._shift.is_wanted()
 
-    def _start(self, name: str, queue: Queue[Blocking], body: Callable[[Any], None]) -> threading.Lock:
-        """The lock is held while the lane has an item."""
+    def _start(
+        self, name: str, queue: Queue[Blocking], body: Callable[[Any], None], permits: Queue[Blocking] | None = None
+    ) -> None:
+        """A lane. Given permits, it first waits for one, and keeps that."""
 
         def lane() -> None:
             while self._seconds_left():
@@ -119,9 +123,14 @@ class _Member:
                 with busy, self._stopping_at_error():
                     self._handle(delivery, body)
 
-        busy = threading.Lock()
-        self._on_thread(name, lane)
-        return busy
+        def lane_with_permit(permits: Queue[Blocking]) -> None:
+            while self._seconds_left():
+                if (lease := self._next(permits, _LONGEST_WAIT_SECONDS).lease) is not None:
+                    with _given_back(permits, lease):
+                        lane()
+
+        self._busy.append((name, busy := threading.Lock()))
+        self._on_thread(name, lane if permits is None else partial(lane_with_permit, permits))
 
     def _on_thread(self, name: str, body: Callable[[], None]) -> None:
         """When one ends, all do."""
@@ -163,9 +172,9 @@ class _Member:
         self._chores.do(item)
         self._leaves_at = min(self._leaves_at, self._ends_at - (time.monotonic() - start) * MARGIN)
 
-    def _lead(self, line: int) -> None:
-        self._line = line
-        lead(self._board, self._plan, line, self._check)
+    def _lead(self, lead: Callable[[Board, Plan, int, Callable[[], None]], None], batch: int) -> None:
+        self._last_led[lead] = batch
+        lead(self._board, self._plan, batch, self._check)
 
     def _visit(self, place: int) -> None:
         if patiently(self._board.holders(place).available) == PERMITS:

@@ -15,7 +15,7 @@ from .records import Coder, record_of
 #: How many shares a worker holds at most, and its memory over one share.
 SHARES_HELD, _SHARES_TO_MEMORY = 3, 8
 #: Of a worker's memory, for the subtrees that it grows.
-_PACKS_SHARE = 0.35
+_PACKS_SHARE = 0.3
 #: Beside its record: a row's lot in a share, and its room in a growing subtree.
 _BYTES_OF_A_LOT, _GROWING_BYTES_OF_A_ROW = 20, 160
 #: Only memory makes a share smaller, since each sends whole histograms.
@@ -26,8 +26,8 @@ _MOVES_OF_A_WORKER = 12
 _MOST_SHARES = 128
 #: A chore takes several trees if it would otherwise have fewer rows, or if it has to load its share.
 _ROWS_OF_A_CHORE, _MOST_TREES_OF_A_CHORE = 1_000_000, 32
-#: A worker counts, moves and grows at once, and each of a tree's steps lasts about two chores' time.
-_LINES_OF_A_HOLDER = 6
+#: How many batches are in each phase for each holder of a place. A step lasts several chores' time, as some are slow.
+_TOPPING_OF_A_HOLDER, _MOVING_OF_A_HOLDER = 3, 8
 #: For the codes of moved rows: so many rows of each of so many parts.
 _SAMPLED_ROWS, _SAMPLED_PARTS = 4096, 8
 
@@ -38,8 +38,9 @@ class Layout(NamedTuple):
     places: int
     #: How many workers each place should have.
     holders: int
-    #: How many batches are under way at once. Batch B belongs to line B modulo their number.
-    lines: int
+    #: How many batches grow their tops at once, and how many have rows in storage.
+    topping: int
+    moving: int
     #: How many trees' tops grow together, and how many trees' rows move together.
     batch: int
     group: int
@@ -55,18 +56,12 @@ class Layout(NamedTuple):
         shares = min(shares * math.ceil(fewest / shares), max(fewest, row_count // _FEWEST_SHARE_ROWS))
         places = min(shares, workers)
         holders = min(trees, workers // places)
+        topping, moving = _TOPPING_OF_A_HOLDER * holders, _MOVING_OF_A_HOLDER * holders
+        batch = group = max(1, min(_ROWS_OF_A_CHORE * shares // row_count, _MOST_TREES_OF_A_CHORE, trees // moving))
         if shares > places * SHARES_HELD:
-            lines, group = min(2, workers), 2
-            batch = min(_MOST_TREES_OF_A_CHORE, math.ceil(trees / lines))
-        else:
-            lines = min(_LINES_OF_A_HOLDER, places) * holders
-            batch = group = max(1, min(_ROWS_OF_A_CHORE * shares // row_count, _MOST_TREES_OF_A_CHORE, trees // lines))
-        batches = math.ceil(trees / batch)
-        lines = min(math.ceil(batches / max(1, round(batches / lines))), places * holders)  # They end together.
-        most_packed = int(memory * _PACKS_SHARE) // (3 * record + _GROWING_BYTES_OF_A_ROW)
-        drawn = int(row_count / shares * binning.recipe.drawn_share)
-        pack_rows = min(most_packed, max(most_packed // 2, drawn))
-        return Layout(shares, places, holders, lines, batch, group, max(2, pack_rows))
+            topping, moving, batch, group = 1, 2, min(_MOST_TREES_OF_A_CHORE, math.ceil(trees / 2)), 2
+        pack_rows = int(memory * _PACKS_SHARE) // (3 * record + _GROWING_BYTES_OF_A_ROW)
+        return Layout(shares, places, holders, topping, moving, batch, group, max(2, pack_rows))
 
 
 class Plan(NamedTuple):

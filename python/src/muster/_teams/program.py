@@ -32,15 +32,19 @@ class Hands(Protocol):
     def is_reported(self, tree: int) -> bool: ...
 
 
-def grow_batch(hands: Hands, shelf: SharedShelf, plan: Plan, batch: int) -> Iterator[tuple[int, Parcel]]:
-    """The trees with their numbers, in order. Report each before asking for the next, which frees its moved rows."""
-    numbers, group = plan.trees_of(batch), plan.layout.group
-    tops = Tops(plan, [plan.binning.recipe.seeds[tree] for tree in numbers])
+def grow_tops(hands: Hands, plan: Plan, batch: int) -> list[Top]:
+    tops = Tops(plan, [plan.binning.recipe.seeds[tree] for tree in plan.trees_of(batch)])
     for step, own in enumerate(iter(tops.next_pass, None)):
         tops.apply(own, hands.decide(step, own, partial(tops.decide, own)))
+    return tops.tops
+
+
+def grow_batch(hands: Hands, shelf: SharedShelf, plan: Plan, batch: int) -> Iterator[tuple[int, Parcel]]:
+    """The trees with their numbers, in order. Report each before asking for the next, which frees its moved rows."""
+    numbers, group, tops = plan.trees_of(batch), plan.layout.group, grow_tops(hands, plan, batch)
     for first in range(0, len(numbers), group):
         if not hands.is_reported(numbers[first:][:group][-1]):
-            yield from _finish(hands, shelf, plan, dict(zip(numbers[first:][:group], tops.tops[first:])))
+            yield from _finish(hands, shelf, plan, dict(zip(numbers[first:][:group], tops[first:])))
 
 
 def _finish(hands: Hands, shelf: SharedShelf, plan: Plan, tops: dict[int, Top]) -> Iterator[tuple[int, Parcel]]:
@@ -50,7 +54,7 @@ def _finish(hands: Hands, shelf: SharedShelf, plan: Plan, tops: dict[int, Top]) 
     packs = [
         pack
         for (number, top), by_share in zip(moving.items(), zip(*moved))
-        for pack in subtrees.packs_of(number, top, by_share, plan.layout.pack_rows)
+        for pack in subtrees.packs_of(number, top, by_share, plan.layout.pack_rows // 2)
     ]
     packs.sort(key=lambda pack: -pack.rows)
     grown = hands.grow(step, packs) if packs else []

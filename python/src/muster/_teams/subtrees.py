@@ -11,7 +11,7 @@ from .._forest.binning import Binned
 from .._forest.loops import sweeps
 from .._forest.loops.codes import SLACK
 from .._forest.loops.layout import LEFT_CHILD, Array
-from .._forest.shelf import Parcel, SharedShelf
+from .._forest.shelf import SharedShelf
 from .._forest.staff import Desk
 from .._forest.table import Table, Tree
 from .._run.threads import map_on_threads
@@ -58,6 +58,7 @@ def move(shelf: SharedShelf, plan: Plan, outline: Outline, share: Binned) -> Mov
 
 
 def packs_of(tree: int, top: Top, by_share: Sequence[Moved], most_rows: int) -> list[Pack]:
+    """A subtree with more rows goes alone."""
     names, firsts = [own.name for own in by_share], numpy.array([own.firsts for own in by_share])
     before, packs, first = firsts[..., _ROWS].sum(axis=0), [], 0
     while first < len(top.subtrees):
@@ -68,8 +69,8 @@ def packs_of(tree: int, top: Top, by_share: Sequence[Moved], most_rows: int) -> 
     return packs
 
 
-def grow(desk: Desk, plan: Plan, pack: Pack) -> Parcel:
-    """Of its subtrees, by their roots' nodes."""
+def grow(desk: Desk, plan: Plan, pack: Pack) -> dict[int, Tree]:
+    """Its subtrees, by their roots' nodes."""
     shelf, recipe, grown = desk.shelf, plan.binning.recipe._replace(bootstrap=False), {}
     assert isinstance(shelf, SharedShelf)
 
@@ -83,7 +84,7 @@ def grow(desk: Desk, plan: Plan, pack: Pack) -> Parcel:
     for root, coded, rows in zip(pack.roots, zip(*fetched), numpy.diff(pack.firsts[..., _ROWS]).T.tolist()):
         parts = (plan.coder.decode(own, count) for own, count in zip(coded, rows) if count)
         grown[root.node] = Table(recipe, plan.binning, sum(rows), parts, desk.memory).grow(root.key, root.depth)
-    return shelf.put(grown, apart=True)
+    return grown
 
 
 def grafted(top: Top, below: dict[int, Tree], channels: int) -> Tree:
