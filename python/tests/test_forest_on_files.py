@@ -256,6 +256,7 @@ def test_what_is_wrong_is_named_before_a_worker_is_launched(run, tmp_path):
         refused("two columns 'prediction'", model.predict_to, source, out, keep=["prediction"])
         refused("nowhere does not exist", model.predict_to, tmp_path / "nowhere", out, kind=FileNotFoundError)
         refused("part-00, which is to be read", model.predict_to, source, tmp_path)
+        refused("out lies inside the source", model.predict_to, [tmp_path], out)
         refused("part-01: it is a file", model.predict_to, source, odd)
         shutil.copytree(tmp_path, tmp_path / "mine")
         refused(r"mine: it holds \['part-00'", model.predict_to, source, tmp_path / "mine")

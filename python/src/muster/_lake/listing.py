@@ -96,7 +96,7 @@ def _files_at(place: _Place, details: _Details | None) -> list[File]:
             under = threads.map(lambda name: _under(system, name, found[name] or {}), found)
             found = {name: entry for own in under for name, entry in own.items()}
         files = [
-            File.of(relocated(url, path, name), found[name] or {}) for name in sorted(found) if _is_data(name, root)
+            File.of(relocated(url, path, name), found[name] or {}) for name in sorted(found) if is_data(name, root)
         ]
     if not files:
         raise FileNotFoundError(f"{url} has no files, leaving out those whose names begin with _ or a dot")
@@ -121,7 +121,7 @@ def _strict(system: Any) -> dict[str, str]:
     return {} if system.async_impl else {"on_error": "raise"}
 
 
-def _is_data(path: str, root: str) -> bool:
+def is_data(path: str, root: str) -> bool:
     """Unlike the markers and working files that Spark, Hive and others leave beside it."""
     names = path.lstrip("/").removeprefix(root.strip("/")).strip("/").split("/")
     for log in _LOGS.keys() & names:

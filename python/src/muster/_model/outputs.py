@@ -7,10 +7,11 @@ counted into place. So no late worker can touch the output, and the earlier outp
 from __future__ import annotations
 
 import hashlib
+import os
 import re
 import uuid
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Any, Callable, NamedTuple
 
@@ -23,7 +24,9 @@ from .._lake.arrays import as_column, taken
 from .._lake.choice import names_in
 from .._lake.errors import naming
 from .._lake.kept import KeptTypes, kept_in
+from .._lake.listing import is_data
 from .._lake.table import listed
+from .._lake.urls import anchored
 from .._run.run import Run
 from .._run.storage import delete_folder
 from .._run.threads import map_on_threads
@@ -77,6 +80,8 @@ def predict_to(forest: Forest, run: Run | None, threads: int, source: object, fo
     for name, count in Counter([*kept, *names]).items():
         if count > 1:
             raise ValueError(f"the predictions would have two columns {name!r}: take one out of keep=")
+    source = list(source) if isinstance(source, Iterator) else source
+    _refuse_inside(url, source)
     over = Pass(forest, run, threads, source, Table("", None, False, (), kept=kept))
     output = _Output(url)
     output.check([piece.file.url for piece in over.pieces])
@@ -89,6 +94,15 @@ def predict_to(forest: Forest, run: Run | None, threads: int, source: object, fo
     finally:
         output.clear(output.drafts)
     return sum(draft.row_count for draft in drafts)
+
+
+def _refuse_inside(url: str, source: object) -> None:
+    """Every later reading of that source would take the predictions for some of its rows."""
+    for each in source if isinstance(source, (list, tuple)) else [source]:
+        if isinstance(each, (str, os.PathLike)):
+            root = anchored(os.fspath(each)).rstrip("/")
+            if url.startswith(f"{root}/") and is_data(url.removeprefix(root), ""):
+                raise ValueError(f"{url} lies inside the source {root}: give the predictions a folder of their own")
 
 
 def _of_one_schema(over: Pass, writer: _Writer) -> list[_Draft]:
