@@ -26,6 +26,8 @@ public final class BulkWindow {
         int logBulk();
     }
 
+    public final BulkPace pace = new BulkPace();
+
     private final long limitBytes;
     private final long narrowBytes;
 
@@ -57,12 +59,14 @@ public final class BulkWindow {
     /** Lets in what fits. The sources are all that have bulk waiting or uncommitted. */
     public void fill(Collection<? extends Source> sources, long now) {
         countedUntil.keySet().retainAll(sources);
-        roomBytes = widthBytes(now);
+        roomBytes = pace.allowsMore(now) ? widthBytes(now) : 0;
         for (Source source : sources) {
             roomBytes -= now < countedUntil.computeIfAbsent(source, _ -> now) ? source.uncommittedBytes() : 0;
         }
         for (Source next = nextDue(); next != null; next = nextDue()) {
-            roomBytes -= next.logBulk();
+            int bytes = next.logBulk();
+            pace.onLogged(bytes, now);
+            roomBytes -= bytes;
             countedUntil.putLast(next, now + PATIENCE_MILLIS);
         }
     }
