@@ -1,5 +1,6 @@
 package io.muster.replication;
 
+import io.muster.protocol.Payload;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,11 @@ public interface ReplicaHost {
     /** The same by a way that other messages may overtake, so that other groups' small entries need not wait for these. */
     default void sendAsBulk(int node, RaftMessage.Append append) {
         send(node, append);
+    }
+
+    /** Whether entries of this length should be {@linkplain #sendAsBulk sent as bulk}. */
+    default boolean isBulk(long bytes) {
+        return Payload.isBulk(bytes);
     }
 
     /** Whether much that was sent to the node has not left yet. */

@@ -203,7 +203,7 @@ public final class Server implements PeerNetwork.Receiver {
         if (counts.relayOnNodeThread() || relays.isEmpty()) {
             relays.add(hostRelay(nodeThread, memory));
         } else { // There are cores to spare.
-            nodeThread.pollWhile(node::hasLoneCaller);
+            nodeThread.pollWhile(node::isWorthPolling);
             relays.forEach(host -> host.thread().pollWhile(host.relay()::hasLoneCaller));
         }
         peers.deliverTo(this);

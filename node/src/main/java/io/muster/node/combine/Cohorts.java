@@ -16,6 +16,9 @@ public final class Cohorts {
 
     private static final int FALL_PARTS = 64;
 
+    /** Such a round leaves the cores half idle, and spends a tenth of its time on waking threads. */
+    private static final long QUICK_ROUND_NANOS = 25_000_000;
+
     private final AtomicReferenceArray<@Nullable Cohort> gathering = new AtomicReferenceArray<>(PLACES);
     private final Set<Integer> watchedFleets = ConcurrentHashMap.newKeySet();
     private final Queue<Cohort> released = new ConcurrentLinkedQueue<>();
@@ -25,7 +28,10 @@ public final class Cohorts {
     /** About how long the slower piles take from being due to being settled. */
     private volatile long tripNanos = 1_000_000;
 
+    private volatile long quickRoundsUntil;
+
     Cohorts(LongSupplier nanoClock, Runnable onDue) {
+        quickRoundsUntil = nanoClock.getAsLong();
         this.nanoClock = nanoClock;
         this.onDue = onDue;
     }
@@ -51,12 +57,20 @@ public final class Cohorts {
 
     public void onReleased(Cohort cohort) {
         if (!cohort.isReleased()) {
-            cohort.release(nanoClock.getAsLong());
+            long now = nanoClock.getAsLong();
+            if (cohort.release(now) <= QUICK_ROUND_NANOS) {
+                quickRoundsUntil = now + QUICK_ROUND_NANOS;
+            }
             if (watchedFleets.contains(cohort.fleet())) {
                 released.add(cohort);
                 onDue.run();
             }
         }
+    }
+
+    /** Whether some workers go from one round to the next within milliseconds. */
+    public boolean hasQuickRounds() {
+        return nanoClock.getAsLong() - quickRoundsUntil < 0;
     }
 
     /** A watched release wakes the node thread, which a small round would feel. */

@@ -93,7 +93,7 @@ public final class Junctions {
     public void sendCalls(int primary, CallSection calls) {
         grid.noteSent(primary, calls);
         Way way = pathfinder.take(primary);
-        calls.writeAddress(begin(primary, way, Peers.laneFor(calls.laneBytes()), Topic.CALLS));
+        calls.writeAddress(begin(primary, way, peers.laneFor(calls.laneBytes()), Topic.CALLS));
         writeBlob(new ByteReader(calls.bytes(), calls.offset(), calls.length()));
     }
 
@@ -127,12 +127,12 @@ public final class Junctions {
 
     public ByteWriter beginReplies(int home, int length) {
         repliedAt.put(home, clock.now());
-        return begin(home, wayBackTo(home), Peers.laneFor(length), Topic.REPLIES);
+        return begin(home, wayBackTo(home), peers.laneFor(length), Topic.REPLIES);
     }
 
     public ByteWriter beginSharedReplies(int home, int resultBytes) {
         repliedAt.put(home, clock.now());
-        return begin(home, wayBackTo(home), Peers.laneFor(resultBytes), Topic.SHARED_REPLIES);
+        return begin(home, wayBackTo(home), peers.laneFor(resultBytes), Topic.SHARED_REPLIES);
     }
 
     /** The peer to which replies for this node are given. */
@@ -245,7 +245,7 @@ public final class Junctions {
         return forwarding.write(
                 isAnswered
                         ? peers.ask(next, Lane.DATA, Topic.VIA)
-                        : peers.begin(next, Peers.laneFor(bytes), Topic.VIA));
+                        : peers.begin(next, peers.laneFor(bytes), Topic.VIA));
     }
 
     /** The sender has no link of its own whose closing would tell it. One that asks also hears if the link closes later. */

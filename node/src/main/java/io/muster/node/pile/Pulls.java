@@ -370,7 +370,7 @@ public final class Pulls {
             return false;
         }
         serving.remove(asker);
-        boolean isBulk = Peers.laneFor(bytes) == Lane.BULK;
+        boolean isBulk = peers.laneFor(bytes) == Lane.BULK;
         junctions.sendPull(asker.node, back, new PullMessage(Verb.ANSWER, asker.id, isBulk, next.answer));
         return true;
     }

@@ -248,8 +248,8 @@ public final class Relay {
         return home.nowMillis() - lastAnsweredAt < Resender.STALLED_MILLIS;
     }
 
-    void countCall(Session session) {
+    void countCall(Session session, int bytes) {
         writes.countCall();
-        loneCaller.onCall(session.hasOneCall() ? session.number : LoneCaller.SEVERAL, home.nowMillis());
+        loneCaller.onCall(session.hasOneCall() ? session.number : LoneCaller.SEVERAL, bytes, home.nowMillis());
     }
 }

@@ -101,6 +101,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isBulk(long bytes) {
+        return outbox.peers().laneFor(bytes) == Lane.BULK;
+    }
+
+    @Override
     public boolean isLinkBusy(int node) {
         return outbox.peers().backlogBytes(node) >= BUSY_LINK_BYTES;
     }

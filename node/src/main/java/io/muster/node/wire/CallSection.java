@@ -91,7 +91,7 @@ public record CallSection(
 
     /** What decides its lane. Probes take that of the totals that they leave out, or they would have them sent twice. */
     public int laneBytes() {
-        return kind == Envelopes.Kind.COMBINED ? wholeLength() : length;
+        return kind == Envelopes.Kind.COMBINED && rest != null ? Integer.MAX_VALUE : length;
     }
 
     /** A reader that is at the first call. */

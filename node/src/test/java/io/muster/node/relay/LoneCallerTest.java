@@ -9,6 +9,7 @@ class LoneCallerTest {
     private static final int CALLS = 100;
 
     private final LoneCaller lone = new LoneCaller();
+    private int bytes = 100;
 
     @Test
     void aQuickCallerIsNoticedUntilItPauses() {
@@ -23,14 +24,22 @@ class LoneCallerTest {
     }
 
     @Test
-    void neitherDoSeveralCallers() {
+    void unlessItsCallsAreLongEnoughToTakeThatTime() {
+        bytes = 64 << 10;
+        long end = call(_ -> 7, 5);
+        assertThat(lone.isCalling(end + 5)).isTrue();
+        assertThat(lone.isCalling(end + 10)).isFalse();
+    }
+
+    @Test
+    void severalCallersKeepNoThreadAwake() {
         assertThat(lone.isCalling(call(i -> i % 10 == 0 ? 8 : 7, 1))).isFalse();
         assertThat(lone.isCalling(call(_ -> LoneCaller.SEVERAL, 0))).isFalse();
     }
 
     private long call(IntUnaryOperator caller, long gapMillis) {
         for (int i = 1; i <= CALLS; i++) {
-            lone.onCall(caller.applyAsInt(i), i * gapMillis);
+            lone.onCall(caller.applyAsInt(i), bytes, i * gapMillis);
         }
         return CALLS * gapMillis;
     }

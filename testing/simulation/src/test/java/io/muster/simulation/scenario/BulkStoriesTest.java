@@ -128,6 +128,24 @@ class BulkStoriesTest extends CombiningStory {
         assertThat(packets).extracting(Packet::lane).contains(Lane.DATA).doesNotContain(Lane.BULK);
     }
 
+    @Test
+    void aLoneCallersShortBulkTakesTheDataLaneUntilAnotherCallerComes() {
+        world.runFor(SECOND); // The directory's own entries take the same link.
+        SimulatedClient lone = clientOnlyOf(a);
+        SimulatedClient other = clientOnlyOf(d);
+        resultOf(other.call(ADD));
+        for (int version = 0; version < 20; version++) {
+            resultOf(lone.call(put(version)));
+        }
+        List<Packet> packets = watch(oneWay(a, b).and(packet -> packet.bytes().length >= BYTES));
+        resultOf(lone.call(put(0)));
+        resultOf(other.call(ADD));
+        resultOf(lone.call(put(1)));
+        world.runFor(10 * MILLISECOND);
+
+        assertThat(packets).extracting(Packet::lane).containsExactly(Lane.DATA, Lane.BULK);
+    }
+
     private List<Packet> watch(Predicate<Packet> watched) {
         List<Packet> packets = new ArrayList<>();
         network.drop(packet -> watched.test(packet) && !packets.add(packet));
