@@ -51,3 +51,21 @@ The small collective alone uses up the allowance, and the sync is the lesser par
 
 Not built: letting every rank evaluate all features, which would save the allgather, needs LightGBM to believe in one machine at one instant
 inside its constructor. Reaching the target needs histograms to bypass the log. They could, since a rank can always send one again.
+
+## One collective for each split
+
+That was later tried. LightGBM logs the number of its rows just before the learner reads the number of machines. A scratch build freed the network at that line, and installed it
+again before the first iteration. Every rank then weighs all features, and answers its own gathering of proposals.
+
+Four ranks had a million rows of 28 features, and three nodes four cores each. The two ways took turns, and gave the same predictions.
+
+| Milliseconds for a split | In all | The sum | The gathering |
+|---|---|---|---|
+| Two collectives | 10.5, 9.7, 8.0 | 4.8, 4.4, 3.3 | 2.5, 2.5, 2.2 |
+| One | 6.7, 7.9, 7.2 | 4.2, 4.8, 4.4 | 0.1 |
+
+So **one would do, and saves about a quarter. It was not kept.** It hangs on the wording and the place of a log line, which LightGBM writes only at a verbosity that users often turn off.
+And every rank must then compute each gain to the same last bit, where today one rank's word counts, so ranks on different processors could part ways. It is worth
+taking up if LightGBM ever lets a caller choose which features a rank weighs.
+
+[Polling for a lone allreduce](light-rounds.md#the-allreduce) made no difference here that these runs could show: 9.4 ms on average with it, and 9.2 without.

@@ -1,7 +1,7 @@
 # A level with one long total
 
 A forest's team spends its rounds on levels in which every task merges one long vector, and every member reads the total. The target for 32 workers and 2 MiB
-was 40 ms. **It is missed:** Python workers take 42 ms and Java workers 70. Rounds of 6,000 workers with 256 KiB were timed, and nothing was tried for them.
+was 40 ms. **It is missed:** Python workers take 42 ms and Java workers 70. Rounds of 6,000 workers with 256 KiB [miss theirs too](#6000-workers-of-256-kib).
 
 `bench/Level.java` merges int32 values that do not pack. `python/bench/rounds.py level` merges int64 counts, which pack to an eighth, and their total to a quarter.
 Both remove an old total in each level, as the forest does. Three nodes had four cores each, and the workers 16 others. Each run had 15 to 52 timed levels on young nodes,
@@ -75,3 +75,23 @@ A lasting version should use the adders' threads.
 
 The steps still run one after another. Sending blocks on while later ones are added needs new messages, and could hide at most the 17 to 39 ms between the last reservation and the end.
 A claim and a reservation each cost a commit of 3 to 5 ms on full cores. The homes that must pull a total get it up to 10 ms after its primary's own workers, and why was not traced.
+
+## 6,000 workers of 256 KiB
+
+Such a round takes about 650 ms, and the aim is 485. It moves 3.1 GB up and 1.6 GB down. In a traced round of 760 ms, the totals had reached the workers after 270, merges came until 700,
+and only the last 60 were left for the log and the barrier. So its steps already overlap, and the nodes' CPU sets the pace.
+
+These shares are from one profile on four busy cores, where a round took 5 s. That inflates the ticks and pings, which are among the rest.
+
+| Pass | Bytes in a round | Share of the nodes' CPU |
+|---|---|---|
+| The kernel copies a merge into its frame | 3.1 GB | 6% |
+| Two CRCs, for its fingerprint | twice that | 5% |
+| Its range is found, and it is copied to a page in the cache | twice that | 5% |
+| It is added to two layers, which are mostly out of the cache | 6.3 GB read and written | 7% |
+| The total goes to the workers, by `sendfile` | no copy | 4% |
+| The homes' totals are encoded, sent and added | about 0.3 GB, in six passes | 10%, with the replicas' links |
+| The sums are logged on three nodes, and applied there | about 0.1 GB, three times | 10% |
+
+The aim needs a quarter of the CPU to go, and no pass has over 7%. The largest two are the socket's and the exact sum's, which cannot go. One loop for the CRCs, the range and the sum would save
+some of 10%, and [one without the CRCs](large-rounds.md#what-gave-nothing) gained nothing on cold keys. So nothing was changed.
