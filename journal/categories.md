@@ -73,10 +73,23 @@ and then each value would fall into one fold and learn nothing. No row shows whi
 - Copies agree on their target, and separate observations often do not. Rows with the usual target agree by chance, so only the others count.
 - A category that decides the target also makes equal rows that agree. My first rule pooled such a column, and a test with four values lost everything.
   So the numbers must tell most groups apart, or else the groups must look resampled: a fifth of the rows are lone, and the others have about as many copies each.
+- Oversampling also shows in that no row of the rarer classes is lone, though most others are. That is believed even if equal rows often differ.
 - A value whose rows then lie in one fold joins the pool. Otherwise "not in the pool" would be the label.
 
+**Pooling all such values was wrong,** as an independent test showed within the hour. A subscription's merchant, or a postcode with its rate, has rows that are all equal, and truly decides the target.
+No rule can tell that from an id, so the trees now learn both. A fifth of those values stand for themselves and the rest are pooled, and a new row gets its value's own rank.
+An unseen id thus meets trees that were grown on most of the table, and a known postcode meets its rate. That is left out if the column's other values disagree from fold to fold.
+
+| One seed each | Folds by place | All pooled | Both | With two fifths standing for themselves |
+|---|---|---|---|---|
+| A ledger's accounts, by merchant. Accuracy | 0.998 | 0.75 | 0.997 | 0.997 |
+| Rates by postcode. R² | 0.43 | 0.00 | 0.430 | 0.431 |
+| Bots among accounts. Area under the curve | 0.92 | 0.77 | 0.919 | 0.918 |
+| Oversampled, with ids. It is 0.856 with no copies | | | 0.843 | 0.851 |
+| Every row three times, with ids | | | 0.837 | 0.842 |
+
 The oversampled table now scores 0.83. Looking for copies costs 1.1 µs for a row of 100 features with 20 categories, once. A table without them keeps its folds.
-A table of values that each have one fixed row of numbers and one fixed target cannot be told from copies, and its categories are pooled. Copies that differ in a column, such as a row number, are not found.
+A coarse table that is simply doubled is not noticed, and scored 0.73 against 0.76. Copies that differ in a column, such as a row number, are not found.
 
 **The test for this found an older leak.** A fold's mean was the whole sum less the fold's own. Many values have exactly equal means, and an edge between two ranks then falls on that very number.
 The subtraction's rounding error depended on the row's own label, and decided its side. On a table of noise, the category got 28% of the importance. The other folds are now added up without the row's own.

@@ -10,6 +10,7 @@ import polars
 import pyarrow
 import pytest
 from conftest import output_of, python
+from sklearn.metrics import roc_auc_score
 
 import muster
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor
@@ -127,14 +128,35 @@ def test_copied_rows_do_not_give_their_labels_away(tmp_path, copied, values):
     if copied == "positives":
         table["x"] = table.x.round()
     table["y"] = table.x + random.normal(size=20_000) > 1.5
-    old, new = table[:10_000], table[10_000:].assign(id="new")
+    old, new = table[:10_000], table[10_000:]
     old = pandas.concat([old, *[old[old.y | (copied == "all")]] * 4])
-    model = RandomForestClassifier(10, max_depth=3, max_features=None, growth="levels", random_state=0)
+    model = RandomForestClassifier(10, max_depth=5, max_features=None, growth="levels", random_state=0)
     expected = answers(model.fit(old, old.y, exclude=["y"]), new)
-    assert model.feature_importances_[0] < 0.1
+    assert roc_auc_score(new.y, numpy.array(expected)[:, 1]) > 0.8
     for number, first in enumerate(range(0, len(old), 3333)):
         old[first : first + 3333].to_parquet(tmp_path / f"{number:02}", index=False)
     assert answers(model.fit(tmp_path, "y"), new) == expected
+
+
+def test_oversampling_is_noticed_beside_rows_that_are_equal_by_chance(caplog):
+    random = numpy.random.default_rng(0)
+    X = pandas.DataFrame(
+        {"shop": (random.zipf(1.2, 20_000) % 20_000).astype(str), "x": random.integers(40, size=20_000)}
+    )
+    y = random.random(20_000) < 0.1
+    for rows in numpy.arange(20_000), numpy.append(numpy.arange(20_000), random.choice(numpy.flatnonzero(y), 16_000)):
+        with caplog.at_level(logging.INFO, "muster"):
+            RandomForestClassifier(1, max_depth=1, growth="levels").fit(X.iloc[rows], y[rows])
+        assert ("copied rows" in caplog.text) == (len(rows) > 20_000)
+
+
+def test_values_that_decide_the_target_are_learnt_though_their_rows_look_like_copies():
+    random = numpy.random.default_rng(0)
+    merchants, fees, accounts = random.integers(2000, size=20_000), random.random(2000), random.integers(6, size=2000)
+    amounts = numpy.where(merchants % 2, fees[merchants], random.random(20_000))
+    X, y = pandas.DataFrame({"merchant": merchants.astype(str), "amount": amounts}), accounts[merchants]
+    model = RandomForestClassifier(10, min_samples_leaf=2, growth="levels", random_state=0).fit(X[:15_000], y[:15_000])
+    assert model.score(X[15_000:], y[15_000:]) > 0.97
 
 
 @pytest.mark.parametrize("beside", ["nothing", "its price"])

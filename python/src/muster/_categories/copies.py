@@ -60,8 +60,14 @@ class Repeats(NamedTuple):
         different = self.by_all_features.in_the_table()
         targets, counts = numpy.unique(lowest, return_counts=True)
         # Rows with the usual target agree by chance. The sample may hold none of a very rare class's copies.
-        agreeing = ((sizes > 1) & (lowest == highest) & (lowest != targets[counts.argmax()])).sum()
-        if agreeing + (rows > 1.2 * different) <= _AGREEING_TO_ONE_THAT_DIFFERS * (lowest != highest).sum():
+        usual, agree = lowest == targets[counts.argmax()], lowest == highest
+        agreeing, lone = (agree & ~usual & (sizes > 1)).sum(), sizes == 1
+        # Oversampling leaves no row of the rarer classes lone, though most others are. Equal rows may then also differ.
+        if agreeing >= max(_FEWEST_RESAMPLED, _AGREEING_TO_ONE_THAT_DIFFERS * (lone & ~usual).sum()) and (
+            2 * (lone & usual).sum() > (agree & usual).sum()
+        ):
+            return True
+        if agreeing + (rows > 1.2 * different) <= _AGREEING_TO_ONE_THAT_DIFFERS * (~agree).sum():
             return False
         # A category that decides the target also makes equal rows that agree, but no number tells those apart.
         return 2 * self.by_numbers.in_the_table() > different or _are_like_resampled(sizes, different / rows)

@@ -22,6 +22,8 @@ _STEPS, _FEWEST_STEPS = 60, 2
 #: How many rows' worth of the table's mean a value's mean is mixed with.
 _LEAST_SHRINKAGE, _MOST_SHRINKAGE = 0.01, 1000.0
 _DEVIATIONS = 4
+#: Of the variance of the folds' means, if the values decide the target.
+_MOST_SHARE_WITHIN = 0.1
 _CELLS_AT_ONCE = 1 << 20
 #: So many classes may lie on a line, as grades do.
 _MOST_CLASSES_IN_LINE = 64
@@ -39,9 +41,15 @@ class Order(NamedTuple):
         slots, ways = len(vocabulary) + 1, [(sums, scale)]
         if unweighted is not None:
             ways.insert(0, (unweighted, scale.unweighted()))
-        # A value whose rows are all copies of one is no better than an id.
-        lone = ways[0][0].slots_in_one_fold(scale.classes) if has_copies else numpy.zeros(0, int)
-        each = [_Effects(own.pooled(lone, scale.classes) if has_copies else own, its, slots) for own, its in ways]
+        lone = trusted = numpy.zeros(0, int)
+        if has_copies:
+            # A value whose rows are all equal may be an id, or may truly decide the target. Unless the other values
+            # speak against that, the trees learn both: it stands for itself if it lies in fold 0, and else is pooled.
+            lone, folds = ways[0][0].lone_slots(scale.classes)
+            trusted = lone if _Effects(*ways[0], slots).folds_agree() else trusted
+            lone = lone[folds > 0] if len(trusted) else lone
+            ways = [(own.also_pooled(lone, scale.classes), its) for own, its in ways]
+        each = [_Effects(own, its, slots, trusted) for own, its in ways]
         # Weights that only say which rows matter blur the means. Those of an aggregated table are what it tells.
         effects = max(each, key=each[-1].foretold_by) if len(each) > 1 else each[0]
         if numpy.count_nonzero(effects.rows.sum(axis=1)) < 2:
@@ -57,7 +65,8 @@ class Order(NamedTuple):
         common[:, FOLDS] = common[numpy.arange(len(common)), company.argmax(axis=1)]
         if effects.are_too_alike:
             keys[0] = keys[effects.common + 1 :] = 0
-        keys[lone] = keys[0]
+        places = slice(FOLDS if len(trusted) else None)
+        keys[lone, places] = keys[0, places]
         ranks = numpy.append(0, (numpy.bincount(keys.ravel()) > 0).cumsum())[keys]
         return Order(vocabulary, ranks.astype(numpy.min_scalar_type(ranks.max())))
 
@@ -69,14 +78,15 @@ class Order(NamedTuple):
 class _Effects:
     """How far each value's mean lies from the table's, in each channel: a class, or a regression's target."""
 
-    def __init__(self, sums: Sums, scale: Scale, slots: int) -> None:
+    def __init__(self, sums: Sums, scale: Scale, slots: int, trusted: Array | None = None) -> None:
+        """The trusted slots' own folds do have a say."""
+        self._is_trusted = numpy.isin(numpy.arange(slots), [] if trusted is None else trusted)
         total, self._channels = float(sums.amounts[0].sum()), max(1, scale.classes)
         self._cells, self._channel = numpy.divmod(sums.keys, self._channels)
         weights, self._amounts = sums.amounts[[0, -1]] * (scale.rows / total)
         #: The weight of each slot and fold, in rows of the mean weight.
         self.rows = numpy.bincount(self._cells, weights, slots * FOLDS).reshape(slots, FOLDS)
-        are_all_common = slots <= min(_MOST_VALUES_APART + 1, scale.rows / _FEWEST_ROWS_APART)
-        self.common = max(_COMMON_VALUES, slots * are_all_common)
+        self.common = max(_COMMON_VALUES, slots * are_all_common(slots - 1, self.rows[1:].sum()))
         self._means = numpy.bincount(self._channel, self._amounts, self._channels) / scale.rows
         variances = ((self._means if scale.classes else sums.squares / total) - self._means**2).clip(min=1e-300)
         within, between, is_too_even = self._spread(variances.sum(), scale.rows)
@@ -94,6 +104,8 @@ class _Effects:
         """
         for first, rows, deviations in self._deviations():
             all_rows, effects = rows.sum(axis=1, keepdims=True), self._out_of_fold(rows, deviations)
+            trusted = self._is_trusted[first : first + len(rows)]
+            effects[trusted] = effects[trusted, FOLDS:]
             common = slice(max(0, self.common + 1 - first))
             errors = numpy.sqrt(all_rows[common] * self._within) / (all_rows[common] + self._shrinkage)
             step = numpy.maximum(_ERRORS_TO_A_STEP * errors, self._least_step)[:, None]
@@ -135,6 +147,18 @@ class _Effects:
             squares += (effects**2 * rows[..., None]).sum(axis=(0, 1))
         return float(((products.clip(min=0) / self._deviations_of_classes) ** 2 / squares.clip(min=1e-300)).sum())
 
+    def folds_agree(self) -> bool:
+        """Whether the values that lie in several folds, if any do, have about one mean in all. Copies count once."""
+        within = between = 0.0
+        for first, rows, deviations in self._deviations():
+            several = (numpy.count_nonzero(rows, axis=1) > 1) & (numpy.arange(len(rows)) + first > 0)
+            present = rows[several, :, None] > 0
+            means = deviations[several] / rows[several, :, None].clip(min=1e-300) * present
+            centres = means.sum(axis=1, keepdims=True) / present.sum(axis=1, keepdims=True)
+            within += ((means - centres) ** 2 * present).sum()
+            between += (means**2).sum()
+        return within <= _MOST_SHARE_WITHIN * between
+
     def _out_of_fold(self, rows: Array, deviations: Array) -> Array:
         effects: Array = _of_other_folds(deviations) / (_of_other_folds(rows) + self._shrinkage)[..., None]
         return effects
@@ -160,6 +184,10 @@ class _Effects:
         others = sum(own[0 if first else 1 :].sum(axis=(0, 1)) for first, _, own in self._deviations())
         apart = (squares[1:] / counts[1:].clip(min=1e-9)).sum() - numpy.sum(others**2) / max(1e-9, counts[1:].sum())
         return within, between, apart < (groups - 2 - _DEVIATIONS * math.sqrt(2 * groups)) * within
+
+
+def are_all_common(values: int, their_rows: float) -> bool:
+    return values <= min(_MOST_VALUES_APART, their_rows / _FEWEST_ROWS_APART)
 
 
 def _of_other_folds(by_fold: Array) -> Array:

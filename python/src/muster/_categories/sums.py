@@ -58,13 +58,17 @@ class Sums(NamedTuple):
         keys, amounts = numpy.append(self.keys, other.keys), numpy.append(self.amounts, other.amounts, axis=1)
         return Sums(*_by_key(keys, amounts), self.squares + other.squares)
 
-    def pooled(self, slots: Array, classes: int) -> Sums:
-        """As if these slots' rows were in slot 0."""
+    def also_pooled(self, slots: Array, classes: int) -> Sums:
+        """As if these slots' rows were in slot 0 too."""
         slot, within = numpy.divmod(self.keys, FOLDS * max(1, classes))
-        return Sums(*_by_key(numpy.where(numpy.isin(slot, slots), within, self.keys), self.amounts), self.squares)
+        moved = numpy.isin(slot, slots)
+        return self.merged(Sums(within[moved], self.amounts[:, moved], 0))
 
-    def slots_in_one_fold(self, classes: int) -> Array:
-        return numpy.flatnonzero(numpy.bincount(numpy.unique(self.keys // max(1, classes)) // FOLDS) == 1)
+    def lone_slots(self, classes: int) -> tuple[Array, Array]:
+        """Those whose rows all lie in one fold, and that fold."""
+        slots, folds = numpy.divmod(numpy.unique(self.keys // max(1, classes)), FOLDS)
+        is_lone = (numpy.bincount(slots)[slots] == 1) & (slots > 0)
+        return slots[is_lone], folds[is_lone]
 
     def __reduce__(self) -> Any:
         return _unpacked, (_narrowed(numpy.diff(self.keys, prepend=0)), _narrowed(self.amounts), self.squares)

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Optional, Protocol
 import numpy
 
 from .._categories.copies import Groups, Repeats
-from .._categories.order import Order
+from .._categories.order import Order, are_all_common
 from .._categories.sums import FOLDS, Scale, Sums, sums_of, sums_together
 from .._categories.tally import Tally, tallies_of, tallies_together, vocabularies
 from .._categories.texts import Texts, on_columns
@@ -107,7 +107,8 @@ def orders_of(
     kept = vocabularies(tally, classes)
     # A lone category has nothing to lose by a leak, and everything by a mistake here.
     has_company = len(names) > 1 or repeats[0].by_numbers.in_the_table() > 1
-    if has_copies := has_company and repeats[0].are_copies(table.weighted_count):
+    has_rare_values = not all(are_all_common(len(own.counts), own.counts.sum()) for own in kept)
+    if has_copies := has_company and has_rare_values and repeats[0].are_copies(table.weighted_count):
         _log.info("the table has copied rows, so each category is ordered without a row's own copies")
     for name, own in zip(names.values(), kept):
         pooled = 1 - own.counts.sum() / own.rows
