@@ -81,6 +81,9 @@ The price is a copy and a deletion for each file on an object store. On a local 
 **A kept column needs one type,** or readers take the first file's and fail on the others. Guessing from a CSV file's head would refuse a valid table whose ids later turn to text, with no remedy.
 So workers report their types, and the pieces whose types are too narrow are done again.
 
+**Tasks were first too long.** They aimed at a minute or two, and a file was cut by memory alone. Workers that lived 20 s could fit a forest of 200 trees, but died in each task of scoring a file of 55 MB.
+Now a task's bytes times the trees are at most 2^30, and those workers finish. The price is that a model which a worker cannot keep is read more often; the figures for the large model above are from before this change.
+
 **Duplicates of late tasks were turned off.** A cold worker's second attempt outlived its job, missed the deleted trees, and showed as an error in the record of a run that had gone well.
 
 **Arrow and Python spell differently.** A pandas category of truths is `True` in a frame, but comes back from Parquet as plain truths, which Arrow spells `true`. Every row then counted as an unseen value, and accuracy fell from 1.0 to 0.5 with no error. Floats had the same fault.

@@ -99,6 +99,15 @@ def test_killed_workers_change_no_byte(run, tmp_path):
     assert_predicted(out, classifier(), table)
 
 
+def test_more_trees_cut_a_file_into_more_tasks(tmp_path, monkeypatch):
+    table = sales(4000, 5)
+    table.to_parquet(tmp_path / "sales", row_group_size=500)
+    monkeypatch.setattr("muster._model.passes._MOST_WORK_OF_A_TASK", 2 * (tmp_path / "sales").stat().st_size + 8)
+    classifier().predict_to(tmp_path / "sales", tmp_path / "out", keep=["id"])
+    assert len(list((tmp_path / "out").glob("*.parquet"))) == 4  # It has eight trees.
+    assert_predicted(tmp_path / "out", classifier(), table)
+
+
 def test_a_rerun_replaces_all_of_the_earlier_output(tmp_path):
     out, many, few = tmp_path / "out", sales(3000, 5), sales(500, 6)
     classifier().predict_to(lake(tmp_path / "many", many, 20), out, keep=["id"])

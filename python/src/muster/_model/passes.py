@@ -31,8 +31,8 @@ _GROVES_TO_MEMORY, _ROWS_TO_MEMORY = 16, 8
 _FEWEST_ROWS_AT_ONCE = 1000
 #: Files' sizes tell their work only roughly, so each worker gets several tasks if it can keep the model between them.
 _TASKS_OF_A_WORKER = 4
-#: A file's bytes times the trees. That takes a worker up to a minute or two.
-_MOST_WORK_OF_A_TASK = 100 * (64 << 20)
+#: A file's bytes times the trees. That takes some seconds, which even a short-lived worker has.
+_MOST_WORK_OF_A_TASK = 1 << 30
 #: Opening a file takes about as long as predicting for so many of its bytes.
 _BYTES_FOR_OPENING = 128 << 10
 
@@ -58,7 +58,8 @@ class Pass:
         self._forest, self._run, self._threads = forest, None if run is None or run._is_left else run, threads
         self._table = table._replace(features=tuple(features), categories=categories, is_settled=True)
         self._memory = USUAL_MEMORY if self._run is None else self._run.worker_memory
-        self.pieces = open_settled(source, self._table, piece_bytes_for(self._memory))
+        self._task_bytes = max(1, _MOST_WORK_OF_A_TASK // forest.outline.tree_count)
+        self.pieces = open_settled(source, self._table, min(piece_bytes_for(self._memory), self._task_bytes))
 
     @contextmanager
     def staffed(self) -> Iterator[None]:
@@ -84,7 +85,7 @@ class Pass:
         pieces = self.pieces if numbers is None else [self.pieces[number] for number in numbers]
         terms = Terms(self._forest.outline, self._table, self._groves, self._threads, finish)
         fewest = self._staff.size * (_TASKS_OF_A_WORKER if self._model_bytes <= self._memory // 2 else 1)
-        bundles = _bundled(pieces, fewest, _MOST_WORK_OF_A_TASK / terms.outline.tree_count)
+        bundles = _bundled(pieces, fewest, self._task_bytes)
         stage = Stage(f"predict-{uuid.uuid4().hex[:12]}", _predict, terms, bundles)
         return [own for bundle in self._staff.results(stage) for own in bundle]
 
