@@ -145,6 +145,10 @@ final class Election {
         }
     }
 
+    void forgetVoteOf(int node) {
+        votes.remove(node);
+    }
+
     /** A voter whose removal is not committed may hold the only log that can win. */
     private boolean mayStand() {
         return state.isTrusted()

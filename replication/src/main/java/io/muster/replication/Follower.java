@@ -2,6 +2,7 @@ package io.muster.replication;
 
 import io.muster.replication.RaftMessage.Ack;
 import io.muster.replication.RaftMessage.Append;
+import io.muster.replication.RaftMessage.Briefing;
 
 /** Follows one leader in one term: takes its entries, and acknowledges them once they are durable. */
 final class Follower {
@@ -22,6 +23,9 @@ final class Follower {
     private long round;
     private long epoch;
     private boolean owesAck;
+
+    /** The leader has this replica's watermarks as they were after so many answers. */
+    private long briefedAfter = -1;
 
     Follower(RaftState state, int leader) {
         this.state = state;
@@ -75,6 +79,10 @@ final class Follower {
         }
     }
 
+    void onBriefed(Briefing briefing) {
+        briefedAfter = Math.max(briefedAfter, briefing.answers());
+    }
+
     /** Something that the leader goes by has changed. */
     void oweAck() {
         owesAck = true;
@@ -118,17 +126,15 @@ final class Follower {
 
     private void send(boolean accepted, long index, boolean urgent) {
         ReplicaHost host = state.host;
-        host.send(
-                leader,
-                new Ack(
-                        state.term(),
-                        state.life,
-                        accepted,
-                        index,
-                        round,
-                        epoch,
-                        state.isTrusted(),
-                        fitness(host),
-                        urgent));
+        Ack ack = new Ack(
+                state.term(), state.life, accepted, index, round, epoch, state.isTrusted(), fitness(host), urgent);
+        if (briefedAfter == state.answers || !state.isTrusted() || !state.sharesWatermarks()) {
+            host.send(leader, ack);
+            return;
+        }
+        state.sendWithWatermarks(leader, ack);
+        if (urgent) {
+            state.sendWithWatermarks(leader, new Briefing(state.term(), state.life, state.answers));
+        }
     }
 }

@@ -58,6 +58,11 @@ public record Membership(
         return voters.size() / 2 + 1;
     }
 
+    /** How many voters the group has, counting the two of a swap as one. */
+    int seats() {
+        return voters.size() - (isSwap ? 1 : 0);
+    }
+
     /** The two voters of a swap, the one that leaves first. Otherwise none. */
     public List<Integer> swapping() {
         return isSwap ? voters.subList(voters.size() - 2, voters.size()) : List.of();

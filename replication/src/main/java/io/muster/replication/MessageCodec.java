@@ -7,6 +7,7 @@ import io.muster.protocol.Payload;
 import io.muster.replication.RaftMessage.Ack;
 import io.muster.replication.RaftMessage.Admission;
 import io.muster.replication.RaftMessage.Append;
+import io.muster.replication.RaftMessage.Briefing;
 import io.muster.replication.RaftMessage.Copy;
 import io.muster.replication.RaftMessage.Fetch;
 import io.muster.replication.RaftMessage.RecoveryRequest;
@@ -30,6 +31,7 @@ public final class MessageCodec {
     private static final int FETCH = 7;
     private static final int COPY = 8;
     private static final int ADMISSION = 9;
+    private static final int BRIEFING = 10;
 
     private static final List<Fitness> FITNESS_BY_CODE = List.of(Fitness.values());
     private static final List<Trust> STANDINGS = List.of(Trust.values());
@@ -63,6 +65,7 @@ public final class MessageCodec {
             case Vote m -> out.u8(VOTE).bool(m.pre()).varint(m.askedTerm()).bool(m.granted());
             case TakeOver _ -> out.u8(TAKE_OVER);
             case Admission m -> out.u8(ADMISSION).i64(m.life());
+            case Briefing m -> out.u8(BRIEFING).i64(m.life()).varint(m.answers());
             case RecoveryRequest m ->
                 out.u8(RECOVERY_REQUEST)
                         .i64(m.life())
@@ -113,6 +116,7 @@ public final class MessageCodec {
             case VOTE -> new Vote(term, in.bool(), in.varint(), in.bool());
             case TAKE_OVER -> new TakeOver(term);
             case ADMISSION -> new Admission(term, in.i64());
+            case BRIEFING -> new Briefing(term, in.i64(), in.varint());
             case RECOVERY_REQUEST -> new RecoveryRequest(term, in.i64(), in.varint(), in.bool());
             case RECOVERY_RESPONSE ->
                 new RecoveryResponse(

@@ -103,6 +103,15 @@ public sealed interface RaftMessage {
     record Admission(long term, long life) implements RaftMessage {}
 
     /**
+     * From a follower, with its watermarks of the voters, and back from the leader, which now has them. Until then the
+     * follower's acknowledgements carry them too. Since version 7.
+     *
+     * @param life the follower's
+     * @param answers how many {@link RecoveryRequest}s the follower had answered
+     */
+    record Briefing(long term, long life, long answers) implements RaftMessage {}
+
+    /**
      * Asks for a {@link RecoveryResponse}.
      *
      * @param asVoter the sender takes the receiver for a voter, which must answer even if it has no such replica

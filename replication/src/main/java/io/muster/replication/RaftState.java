@@ -19,6 +19,9 @@ final class RaftState {
     /** Names this run of the replica. */
     long life;
 
+    /** How many inquiries of recovering replicas it has answered. */
+    long answers;
+
     private final Deque<Write> unsynced = new ArrayDeque<>();
     private final Deque<Held> held = new ArrayDeque<>();
     private long term;
@@ -107,6 +110,18 @@ final class RaftState {
     List<Integer> indispensableVoters() {
         Membership latest = log.membership();
         return latest.version() > committedMembership().version() ? latest.promotingPair() : List.of();
+    }
+
+    /**
+     * Whether a voter may have recovered without another's answer, which is so with five voters and until they are three
+     * again. The one that was not asked may still count on the earlier life's word, and only the others can tell it not to.
+     */
+    boolean sharesWatermarks() {
+        return (log.membership().seats() > 3 || committedMembership().seats() > 3) && host.isRaised();
+    }
+
+    void sendWithWatermarks(int node, RaftMessage message) {
+        host.sendWithWatermarks(node, message, Membership.everyoneIn(List.of(committedMembership(), log.membership())));
     }
 
     Membership committedMembership() {
@@ -248,7 +263,11 @@ final class RaftState {
         }
         while (!held.isEmpty() && held.getFirst().ticket() <= synced) {
             Held next = held.removeFirst();
-            host.send(next.node(), next.message());
+            if (next.message() instanceof RaftMessage.Vote vote && vote.granted() && sharesWatermarks()) {
+                sendWithWatermarks(next.node(), vote);
+            } else {
+                host.send(next.node(), next.message());
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica whose process has only restarted has forgotten nothing, unless its folder was left behind in a move. The
  * copy could count only after every other voter had accepted it, so one trusted voter's answer rules that out.
+ *
+ * <p>Of five voters, one may stay silent: whatever an earlier life helped to decide is known to two others. What is not yet
+ * decided must never be, so those that answer pass this life's watermarks on with their votes and acknowledgements. And
+ * since the silent one cannot rule a copy out, even a restarted process then needs a majority's answers.
  */
 final class Recovery {
     private static final long ASK_EVERY_MILLIS = 100;
     private static final long DONOR_SILENCE_MILLIS = 2000;
+
+    /** With fewer, the others are no majority without the silent one. */
+    private static final int FEWEST_VOTERS_TO_SPARE_ONE = 5;
 
     private final RaftState state;
     private final Map<Integer, RecoveryResponse> responses = new TreeMap<>();
@@ -56,6 +64,17 @@ final class Recovery {
         return LegacyForces.withoutUndoneMembers(recoveryResponse, log.last().term());
     }
 
+    /** One of five must still know after a crash that it is one of five, and so has to share its watermarks. */
+    static void answer(RaftState state, int inquirer, RecoveryRequest request) {
+        RecoveryResponse response = recoveryResponse(state, request.life());
+        state.answers++;
+        if (state.sharesWatermarks()) {
+            state.sendWhenDurable(inquirer, response);
+        } else {
+            state.host.send(inquirer, response);
+        }
+    }
+
     /** A replica with no state, or an old one, learns whom to ask from those who write to it. */
     void meet(int node) {
         if (acquaintances.add(node)) {
@@ -75,7 +94,10 @@ final class Recovery {
             donorHeardAt = state.host.now();
         }
         Set<Integer> asked = witnesses();
-        responses.merge(from, recoveryResponse, Recovery::moreUseful);
+        responses.merge(
+                from,
+                recoveryResponse,
+                (old, fresh) -> isFromOneOfFive(fresh) && !isFromOneOfFive(old) ? fresh : moreUseful(old, fresh));
         learnMemberships(from, recoveryResponse);
         if (!asked.containsAll(witnesses())) {
             nextAskAt = 0;
@@ -93,7 +115,7 @@ final class Recovery {
             return true; // It became a voter in this life, so it has made no promise that it could have forgotten.
         }
         learnMemberships(state.self, recoveryResponse(state, state.life));
-        if (state.isMarked() && (isAnyTrusted() || witnesses().isEmpty())) {
+        if (state.isMarked() && (isAnyTrusted() || witnesses().isEmpty()) && wouldHaveHeardOfACopy()) {
             return true;
         }
         askIfDue();
@@ -118,7 +140,10 @@ final class Recovery {
     /** The voters whose word is still needed, or who must be refilled or trusted first. */
     List<Integer> waitingFor() {
         List<Integer> silent = silentWitnesses();
-        return !silent.isEmpty() || hasEnoughWitnesses()
+        if (hasEnoughWitnesses()) {
+            return List.of();
+        }
+        return !silent.isEmpty()
                 ? silent
                 : witnesses().stream()
                         .filter(node -> !standingOf(node).isIntact())
@@ -211,9 +236,44 @@ final class Recovery {
 
     private boolean hasEnoughWitnesses() {
         return committed.version() > 0
-                && silentWitnesses().isEmpty()
+                && (silentWitnesses().isEmpty() || canSpareTheSilent())
+                && (!state.host.isExcusedByTicket() || wouldHaveHeardOfACopy())
                 && memberships().allMatch(this::hasEnoughSoundVoters)
                 && (isAnyTrusted() || state.host.mayRecoverUnaided(witnesses().isEmpty()));
+    }
+
+    /** A folder that is known to be wrong needs witnesses that are known to be right, or two old folders could agree. */
+    private boolean canSpareTheSilent() {
+        Trust least = state.standing().compareTo(Trust.SUSPECT) < 0 ? Trust.MARKED : Trust.SUSPECT;
+        Predicate<RecoveryResponse> counts =
+                response -> response.standing().compareTo(least) >= 0 && isFromOneOfFive(response);
+        return state.host.isRaised()
+                && silentWitnesses().size() == 1
+                && memberships()
+                        .allMatch(membership -> membership.seats() >= FEWEST_VOTERS_TO_SPARE_ONE
+                                && membership.wouldKnowOfAnyCommit(countAnswers(membership, counts)));
+    }
+
+    /** Whether its sender is sure to pass on this node's watermarks. */
+    private boolean isFromOneOfFive(RecoveryResponse response) {
+        return response.committed().seats() >= FEWEST_VOTERS_TO_SPARE_ONE
+                && response.committed().isVoter(state.self);
+    }
+
+    /** A copy may have counted without the word of one voter of five, who knows no better even after one has been added or removed. */
+    private boolean wouldHaveHeardOfACopy() {
+        return !state.host.isRaised()
+                || memberships()
+                        .allMatch(membership -> membership.seats() <= 3
+                                || membership.wouldKnowOfAnyCommit(
+                                        1 + countAnswers(membership, response -> response.standing() != Trust.LOST)));
+    }
+
+    private long countAnswers(Membership membership, Predicate<RecoveryResponse> counts) {
+        return membership.voters().stream()
+                .map(responses::get)
+                .filter(response -> response != null && counts.test(response))
+                .count();
     }
 
     private boolean hasEnoughSoundVoters(Membership membership) {

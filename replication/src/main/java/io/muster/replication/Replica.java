@@ -3,6 +3,7 @@ package io.muster.replication;
 import io.muster.replication.RaftMessage.Ack;
 import io.muster.replication.RaftMessage.Admission;
 import io.muster.replication.RaftMessage.Append;
+import io.muster.replication.RaftMessage.Briefing;
 import io.muster.replication.RaftMessage.Copy;
 import io.muster.replication.RaftMessage.Fetch;
 import io.muster.replication.RaftMessage.RecoveryRequest;
@@ -115,10 +116,11 @@ public final class Replica {
                 }
             }
             case Admission admission -> onAdmission(from, admission);
+            case Briefing briefing -> onBriefing(from, briefing);
             case RecoveryRequest recoveryRequest -> {
                 newestMembershipSeen = Math.max(
                         newestMembershipSeen, recoveryRequest.asVoter() ? recoveryRequest.membershipVersion() : 0);
-                host.send(from, Recovery.recoveryResponse(state, recoveryRequest.life()));
+                Recovery.answer(state, from, recoveryRequest);
             }
             case RecoveryResponse recoveryResponse ->
                 onRecoveryResponse(from, LegacyForces.withoutUndoneMembers(recoveryResponse, term()));
@@ -178,6 +180,12 @@ public final class Replica {
     public void onPeerReplaced(int node) {
         if (recovery != null) {
             recovery.forget(node);
+        }
+        if (state.sharesWatermarks()) {
+            election.forgetVoteOf(node);
+            if (leader != null) {
+                leader.forgetWordOf(node);
+            }
         }
     }
 
@@ -327,6 +335,17 @@ public final class Replica {
             state.sendWhenDurable(from, admission);
         } else if (leader != null) {
             leader.onAdmitted(from, admission.life());
+        }
+    }
+
+    private void onBriefing(int from, Briefing briefing) {
+        if (briefing.term() != term()) {
+            return;
+        }
+        if (leader != null) {
+            host.send(from, briefing);
+        } else if (follower != null && follower.leader == from && briefing.life() == state.life) {
+            follower.onBriefed(briefing);
         }
     }
 

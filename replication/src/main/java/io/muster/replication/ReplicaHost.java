@@ -15,7 +15,16 @@ public interface ReplicaHost {
 
     void send(int node, RaftMessage message);
 
-    /** The same by a way that other messages may overtake, so that other groups' small entries need not wait for these. */
+    /**
+     * The same, after all that is known here of these nodes' disks. Before the message counts there, any process of theirs
+     * that this shows to have been passed over is {@linkplain Replica#onPeerReplaced dismissed}.
+     */
+    void sendWithWatermarks(int node, RaftMessage message, Set<Integer> nodes);
+
+    /** Whether the cluster is at version 7, so that every voter of five sends watermarks with its word. */
+    boolean isRaised();
+
+    /** The same as {@link #send}, by a way that other messages may overtake, so that other groups' small entries need not wait for these. */
     default void sendAsBulk(int node, RaftMessage.Append append) {
         send(node, append);
     }
@@ -62,6 +71,11 @@ public interface ReplicaHost {
 
     /** Differs from the last run's unless the disk is proven to hold all that run synced. */
     long lineage();
+
+    /** Whether it is a ticket, and not the operator, that has {@linkplain #excusedWitnesses excused witnesses}. */
+    default boolean isExcusedByTicket() {
+        return false;
+    }
 
     /** Whether the disk was shown to be current before this group was split off, so that it lacks nothing of it. */
     default boolean isDiskProven() {

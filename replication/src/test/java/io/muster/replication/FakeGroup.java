@@ -5,8 +5,11 @@ import io.muster.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -17,7 +20,8 @@ import java.util.stream.IntStream;
 final class FakeGroup {
     private static final long FORCED_TERM = (1L << 50) + 5;
 
-    private record Letter(int from, int to, byte[] bytes) {}
+    /** The epochs are its sender's, and those that it passes on as watermarks. */
+    private record Letter(int from, int to, Map<Integer, Integer> epochs, byte[] bytes) {}
 
     record Disk(HardState hardState, List<Entry> entries) {}
 
@@ -77,7 +81,9 @@ final class FakeGroup {
     private void deliver() {
         for (Letter letter; (letter = inFlight.poll()) != null; ) {
             Replica to = host(letter.to()).replica;
-            if (to != null && !cuts.contains(List.of(letter.from(), letter.to()))) {
+            if (to != null
+                    && !cuts.contains(List.of(letter.from(), letter.to()))
+                    && host(letter.to()).admits(letter)) {
                 to.receive(letter.from(), MessageCodec.read(new ByteReader(letter.bytes())));
             }
         }
@@ -102,6 +108,9 @@ final class FakeGroup {
         private long written;
         private long synced;
         private long pausedMillis;
+
+        /** By node, how often it is known to have rebooted. */
+        private final Map<Integer, Integer> epochs = new HashMap<>();
 
         Host(int id) {
             this.id = id;
@@ -140,6 +149,7 @@ final class FakeGroup {
         /** Starts after a reboot, with no proof that the disk is current. */
         void start() {
             lineage = random.nextLong() | 1;
+            epochs.merge(id, 1, Integer::sum);
             restartProcess();
         }
 
@@ -178,6 +188,15 @@ final class FakeGroup {
                     .toList();
         }
 
+        private boolean admits(Letter letter) {
+            letter.epochs().forEach((node, epoch) -> {
+                if (epoch > epochs.getOrDefault(node, 0) && epochs.put(node, epoch) != null) {
+                    replica.onPeerReplaced(node);
+                }
+            });
+            return Objects.equals(letter.epochs().get(letter.from()), epochs.get(letter.from()));
+        }
+
         private void step() {
             for (int pass = 0; pass < 2; pass++) {
                 replica.advance();
@@ -198,10 +217,22 @@ final class FakeGroup {
 
         @Override
         public void send(int node, RaftMessage message) {
+            sendWithWatermarks(node, message, message.membersNamed());
+        }
+
+        @Override
+        public boolean isRaised() {
+            return true;
+        }
+
+        @Override
+        public void sendWithWatermarks(int node, RaftMessage message, Set<Integer> nodes) {
+            Map<Integer, Integer> told = new HashMap<>(epochs);
+            told.keySet().removeIf(each -> each != id && !nodes.contains(each));
             ByteWriter out = new ByteWriter();
             MessageCodec.write(out, message);
             onSend.accept(message);
-            inFlight.add(new Letter(id, node, out.toArray()));
+            inFlight.add(new Letter(id, node, told, out.toArray()));
         }
 
         @Override

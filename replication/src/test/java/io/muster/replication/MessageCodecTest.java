@@ -11,7 +11,7 @@ import net.jqwik.api.constraints.IntRange;
 
 class MessageCodecTest {
     @Property(tries = 5000, seed = "1")
-    void anyBytesAreRefusedOrMakeAMessageThatEncodesStably(@ForAll @IntRange(max = 10) int kind, @ForAll byte[] body) {
+    void anyBytesAreRefusedOrMakeAMessageThatEncodesStably(@ForAll @IntRange(max = 11) int kind, @ForAll byte[] body) {
         RaftMessage message;
         try {
             message = MessageCodec.read(

@@ -21,8 +21,8 @@ public interface LocalReplicas {
     /** Whether some replica is trusted, and none is in doubt about what it has promised. */
     boolean isDiskProven();
 
-    /** The disk was current when this run began, so replicas need not wait for these nodes' word. */
-    void trustDisk(Set<Integer> absent);
+    /** A ticket shows that the disk was current when this run began, so replicas need not wait for these nodes' word. */
+    void trustDiskByTicket(Set<Integer> absent);
 
     /** Every replica durably gives up its trust, and does not get it back in this run. */
     void suspend();

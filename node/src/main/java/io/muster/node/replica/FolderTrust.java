@@ -40,6 +40,7 @@ public final class FolderTrust {
 
     private @Nullable Set<Integer> excusedWitnesses;
     private FolderEvidence evidence = FolderEvidence.NONE;
+    private boolean wasTicket;
     private boolean suspended;
     private boolean staysAlone;
     private boolean hasAskedOperator;
@@ -72,9 +73,10 @@ public final class FolderTrust {
         store.saveRecord(key, record.toArray());
     }
 
-    void excuse(Set<Integer> absent) {
+    void excuse(Set<Integer> absent, boolean byTicket) {
         if (!evidence.isRefusedByPartner()) {
             excusedWitnesses = absent;
+            wasTicket = byTicket;
         }
     }
 
@@ -163,6 +165,10 @@ public final class FolderTrust {
 
     public boolean staysAlone() {
         return staysAlone;
+    }
+
+    boolean isExcusedByTicket() {
+        return excusedWitnesses != null && wasTicket;
     }
 
     boolean isCopy() {

@@ -89,10 +89,25 @@ final class GroupHost implements ReplicaHost {
 
     @Override
     public void send(int node, RaftMessage message) {
-        ByteWriter out = outbox.send(node, id, message);
+        sendWithWatermarks(node, message, message.membersNamed());
+    }
+
+    @Override
+    public void sendWithWatermarks(int node, RaftMessage message, Set<Integer> nodes) {
+        ByteWriter out = outbox.send(node, ReplicaOutbox.laneOf(message), id, message, nodes);
         if (message instanceof RaftMessage.Ack) {
             offer.report().write(out);
         }
+    }
+
+    @Override
+    public boolean isRaised() {
+        return view.version().isRaised();
+    }
+
+    @Override
+    public boolean isExcusedByTicket() {
+        return trust.isExcusedByTicket();
     }
 
     @Override

@@ -17,14 +17,22 @@ public record ReplicaOutbox(
         Peers peers, Junctions junctions, Pulls pulls, ReplyBatcher replies, PathCounters counters) {
     /** Returns the packet, which ends with the message. */
     ByteWriter send(int node, int group, RaftMessage message) {
-        return send(node, message.isUrgent() ? Lane.CONTROL : Lane.DATA, group, message);
+        return send(node, laneOf(message), group, message);
+    }
+
+    static Lane laneOf(RaftMessage message) {
+        return message.isUrgent() ? Lane.CONTROL : Lane.DATA;
     }
 
     ByteWriter send(int node, Lane lane, int group, RaftMessage message) {
+        return send(node, lane, group, message, message.membersNamed());
+    }
+
+    /** The watermarks of these members go first. */
+    ByteWriter send(int node, Lane lane, int group, RaftMessage message, Set<Integer> members) {
         boolean answered = message instanceof RaftMessage.Append
                 || message instanceof RaftMessage.VoteRequest
                 || message instanceof RaftMessage.RecoveryRequest;
-        Set<Integer> members = message.membersNamed();
         ByteWriter out = !members.isEmpty()
                 ? peers.beginWithWatermarks(node, lane, Topic.REPLICATION, members)
                 : answered ? peers.ask(node, lane, Topic.REPLICATION) : peers.begin(node, lane, Topic.REPLICATION);

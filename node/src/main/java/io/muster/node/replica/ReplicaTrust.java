@@ -19,9 +19,14 @@ public final class ReplicaTrust implements LocalReplicas {
         this.groups = groups;
     }
 
-    @Override
+    /** The operator says that the disk was current when this run began, so replicas need not wait for these nodes' word. */
     public void trustDisk(Set<Integer> absent) {
-        groups.folder.excuse(absent);
+        groups.folder.excuse(absent, false);
+    }
+
+    @Override
+    public void trustDiskByTicket(Set<Integer> absent) {
+        groups.folder.excuse(absent, true);
     }
 
     @Override

@@ -73,7 +73,14 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                 && (!absentAmong(witnesses).isEmpty()
                         || !lostAmong(witnesses, replicas).isEmpty())) {
             disksToTrust = unproven;
-            advice = adviceOnUnprovenDisks(unproven, absentAmong(witnesses), lostAmong(witnesses, replicas));
+            boolean sparesOne = voters.size() >= ClusterMap.MOST_REPLICAS
+                    && absentAmong(witnesses).size() == 1
+                    && lost.isEmpty()
+                    && copied.isEmpty();
+            advice = (sparesOne
+                            ? "Four of five replicas can prove each other's disks, so wait a few seconds first. "
+                            : "")
+                    + adviceOnUnprovenDisks(unproven, absentAmong(witnesses), lostAmong(witnesses, replicas));
         } else if (voters.size() == 1 && !unproven.isEmpty()) {
             disksToTrust = unproven;
             advice = addresses(unproven)

@@ -96,11 +96,14 @@ final class DiskLosses {
     /** Null if no disk may be lost now. The node that is still recovering can always lose its disk again. */
     @Nullable
     Machine claim(Machine wanted) {
-        if (claimAsSecondOfFive(wanted)) {
-            return cluster.machineOf(wanted.id());
-        }
         boolean granted = claimAll(List.of(wanted));
         return granted || harmed.size() == 1 ? cluster.machineOf(harmed.getFirst()) : null;
+    }
+
+    /** The same for a disk that is to be emptied. Two old disks that nothing gives away could agree while a third node is silent. */
+    @Nullable
+    Machine claimToEmpty(Machine wanted) {
+        return claimAsSecondOfFive(wanted) ? cluster.machineOf(wanted.id()) : claim(wanted);
     }
 
     private boolean claimAsSecondOfFive(Machine wanted) {

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out faults, and undoes each after a while. */
 final class Injector {
@@ -104,11 +105,13 @@ final class Injector {
                 disk.setCapacity(disk.usedBytes() + dice.spread(1, 256 << 20));
                 undoLater(() -> disk.setCapacity(ROOMY_DISK_BYTES));
             }
-            case FLIPPED_BITS -> loseDisk(victim, this::flipBits);
-            case OLD_DISK -> loseDisk(victim, diskLosses::rollBack);
+            case FLIPPED_BITS -> loseDisk(diskLosses.claim(victim), this::flipBits);
+            case OLD_DISK -> loseDisk(diskLosses.claim(victim), diskLosses::rollBack);
             case EMPTY_DISK ->
-                loseDisk(victim, machine -> machine.drive().disk().wipe());
-            case INIT_RUN_AGAIN -> loseDisk(victim, this::wipeAndInit);
+                loseDisk(
+                        diskLosses.claimToEmpty(victim),
+                        machine -> machine.drive().disk().wipe());
+            case INIT_RUN_AGAIN -> loseDisk(diskLosses.claim(victim), this::wipeAndInit);
             case MOVED_FOLDER -> slips.move(victim);
             case COPIED_FOLDER -> slips.copy(victim);
             case FOLDER_LEFT_BEHIND_STARTS -> slips.startOneLeftBehind(victim);
@@ -162,8 +165,7 @@ final class Injector {
         });
     }
 
-    private void loseDisk(Machine wanted, Consumer<Machine> loss) {
-        Machine machine = diskLosses.claim(wanted);
+    private void loseDisk(@Nullable Machine machine, Consumer<Machine> loss) {
         if (machine != null) {
             world.count(machine, "disk lost, rolled back or damaged");
             takeDown(machine, dice.chance(0.5) ? Machine::crash : Machine::cutPower);

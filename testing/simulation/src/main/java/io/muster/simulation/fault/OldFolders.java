@@ -48,6 +48,12 @@ public final class OldFolders {
             return;
         }
         cluster.liveClients().forEach(SimulatedClient::kill);
+        if (cluster.newestMap().replicas() == ClusterMap.MOST_REPLICAS && dice.chance(0.7)) {
+            StaleWords words = new StaleWords(cluster);
+            boolean cameToIt = dice.chance(0.5) ? words.playAcknowledgement() : words.playVote();
+            world.count("cluster", cameToIt ? "stale word tried" : "stale word not reached");
+            return;
+        }
         Collections.shuffle(voters, dice);
         switch (dice.nextInt(voters.size() == ClusterMap.FEWEST_REPLICAS ? 4 : 3)) {
             case 0 -> putCopiesBackInPlace();

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class OldMessagesTest {
     /** The kinds that a node may send only after the raise. */
-    private static final Set<String> SINCE_VERSION_7 = Set.of("WAS_DOWN", "SEGMENTS");
+    private static final Set<String> SINCE_VERSION_7 = Set.of("WAS_DOWN", "REPLICATION/Briefing", "SEGMENTS");
 
     static List<Message> recorded() throws IOException {
         return Message.readAll(Path.of("src/test/resources/old-messages/version-6.txt"));

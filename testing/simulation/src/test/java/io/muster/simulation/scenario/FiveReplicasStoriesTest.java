@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.env.Lane;
 import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
@@ -49,7 +51,7 @@ class FiveReplicasStoriesTest extends Story {
     }
 
     @Test
-    void aNodeThatRebootsBesideADeadOneCountsAgainOnceThatIsReplaced() {
+    void aNodeThatRebootsBesideADeadOneCountsAgainAtOnce() {
         add(3);
         changeTo(5);
         List<Machine> voters = voters();
@@ -58,13 +60,27 @@ class FiveReplicasStoriesTest extends Story {
 
         assertReturns(send(ADD), 4);
         world.runFor(3 * SECOND);
+        assertThat(voters.get(1).replicas()).noneMatch(ReplicaReport::recovering);
+        untilHealthy();
+        assertThat(voters()).hasSize(5).doesNotContain(voters.getFirst());
+    }
+
+    @Test
+    void statusTellsOfAReplicaThatWaitsWhileItsGroupServes() {
+        changeTo(5);
+        List<Machine> voters = voters();
+        Machine rebooted = voters.get(1);
+        network.drop(between(rebooted, voters.get(2)));
+        voters.subList(0, 2).forEach(Machine::cutPower);
+        rebooted.start();
+
+        assertReturns(send(ADD), 1);
+        world.runFor(3 * SECOND);
         assertThat(cluster.health().warnings())
                 .singleElement()
                 .asString()
-                .startsWith(voters.get(1).address() + " cannot prove its disk without "
+                .startsWith(rebooted.address() + " cannot prove its disk without "
                         + voters.get(0).address());
-        untilHealthy();
-        assertThat(voters()).hasSize(5).doesNotContain(voters.getFirst());
     }
 
     @Test

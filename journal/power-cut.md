@@ -1,0 +1,63 @@
+# A power cut after which one node stays down
+
+## The problem
+
+After a reboot a replica hears from every other voter before it counts. So when all nodes lose power and one stays down, every group on that node waits for `trust-disk`:
+33 of 96 counters on nine nodes. Five replicas alone do not help, since all four that return are in doubt.
+
+## The rule
+
+With five voters, a recovering replica may do without one of them. The obvious form of that is unsafe, and it takes four parts:
+
+1. **Hear all but one** (`Recovery.canSpareTheSilent`). Every membership that it knows of has five seats, exactly one voter is silent, and a majority without the replica itself has answered.
+   A lost or copied folder's answer does not count. If the replica's own folder is lost or copied, only marked or trusted answers do. It still takes the highest term and copies the most advanced log.
+2. **Pass on the watermarks** (`RaftState.sharesWatermarks`). In a group of more than three seats, every vote carries the sender's watermarks of the members. So does every acknowledgement,
+   from a follower's first one in a term and from each inquiry that it answers, until the primary has returned its `Briefing`.
+3. **Void the earlier word** (`Replica.onPeerReplaced`). When a watermark dismisses a process, its vote, its acknowledged index and its confirmed reads stop counting.
+4. **A mark or a ticket needs a majority's answers** (`Recovery.wouldHaveHeardOfACopy`), where one trusted voter's was enough.
+
+All four apply only at version 7 and above three seats, so a cluster of three sends what it sent before.
+
+## The argument
+
+B recovers as B', A is silent, and C, D and E have answered. At most one folder is wrong. A node answers only a process that it has durably recorded, and from then on it hears no earlier one.
+
+**Every quorum that uses old B's word has one of C, D and E in it.** Call that one X. X gave its word either before it answered B', or after.
+
+- *Before.* Then X's answer shows the entry or the term. B' copies at least that log, and casts no vote in that term. A read that X confirmed began before B' counted.
+- *After.* Then X's word arrives behind the watermark of B'. Old B's history does not cover that, so `PeerVerifier.learn` dismisses it for good, and part 3 takes its word out of the count before X's goes in.
+  An acknowledgement goes without watermarks only if this primary has confirmed, in this term, a briefing from after X's latest answer.
+
+**X does share its watermarks.** B' counts only answers whose committed membership has five seats and B among its voters, and such an answer is sent only once that is on X's disk.
+
+**Changes of membership.** B' may not know of one change that A has begun. It has four to six voters, and each of its quorums still has an X, who shares watermarks while it has more than three seats.
+A second change needs a primary that has committed an entry of its own term, and so has been briefed. Every entry of a membership carries its sender's watermarks, so whoever can lead the later group knows of B'.
+
+**`learn` does not overlook the watermark.** It ignores one whose epoch is numbered below the epoch in which the accepted process was trusted. That was sound while a copy had to meet every voter.
+Without part 4, an original that was left behind could restart twice beside A alone, be trusted by its mark with a higher number than its copy's, and never be dismissed. The plan for this work did not foresee that.
+With part 4, an epoch is trusted only after two other voters have recorded it, and one of those is an X. If X recorded it first, B' has to cover it or start over above it, and so has the higher number. If X recorded B' first, it refuses the original.
+
+## What is given up
+
+- Two old snapshots that nothing gives away, beside a third node that is out of reach, can lose a call that only those three had. Before, the group waited. The manual lists this among the impossible cases.
+- A restarted process of five counts once two partners have answered. It could not serve with fewer anyway.
+- The simulator's second harmed disk of five is now an emptied one, or one that its peers know to be old.
+
+## Where a reader should look hardest
+
+- `PeerVerifier.binding` lets a node that is itself recovering overlook a run that it never saw serve, if the claimant is established. The argument relies on its rule that a higher number always binds.
+- `trust-disk` is exempt from part 4, as the operator's word always was.
+- A group in the middle of a swap has six voters. A mark then needs three answers, so a restart beside three dead voters of the six waits, where it did not before.
+
+## Evidence
+
+| Removed | Tests that then fail |
+|---|---|
+| The watermarks on votes and acknowledgements | Both stories of `StaleWordTest`. In the simulator, `SilentVoterStoriesTest` loses a confirmed call, and gets two primaries in one term. |
+| Part 3 | Both stories of `StaleWordTest`, and the simulator's story of the acknowledgement. Its story of the vote was not yet complete when this was tried. |
+| Part 4, for marks | `aFolderLeftBehindIsNotLetInByTheOneVoterThatNeverMetItsCopy` |
+
+No test covers part 4 for tickets, or the wait for the disk before an answer.
+The first story of the vote passed without the watermarks, because the old primary simply went on with B', and nobody stood in A's term. B' now does.
+
+CAMPAIGN

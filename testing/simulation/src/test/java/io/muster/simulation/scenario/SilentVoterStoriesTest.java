@@ -1,0 +1,76 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.fault.StaleWords;
+import org.junit.jupiter.api.Test;
+
+/** One of five replicas may stay silent while another proves its disk. */
+class SilentVoterStoriesTest extends Story {
+    @Override
+    Setup setup() {
+        return new Setup(5).groups(1, 5).keepFiveReplicas();
+    }
+
+    @Test
+    void aPowerCutAfterWhichThePrimaryStaysDownMendsItself() {
+        add(3);
+        cluster.members().forEach(Machine::cutPower);
+        cluster.members().stream().skip(1).forEach(Machine::start);
+
+        assertReturns(send(ADD), 4);
+    }
+
+    @Test
+    void twoThatStayDownAreWaitedFor() {
+        add(3);
+        cluster.members().forEach(Machine::cutPower);
+        cluster.members().stream().skip(2).forEach(Machine::start);
+
+        assertNoAnswerFor(20 * SECOND, send(GET));
+    }
+
+    @Test
+    void anEmptyDiskIsNoWitnessBesideASilentNode() {
+        add(3);
+        cluster.members().forEach(Machine::cutPower);
+        wipe(b);
+        cluster.members().stream().skip(1).forEach(Machine::start);
+
+        assertNoAnswerFor(20 * SECOND, send(GET));
+    }
+
+    @Test
+    void anEarlierLifesAcknowledgementConfirmsNothing() {
+        assertThat(new StaleWords(cluster).playAcknowledgement()).isTrue();
+    }
+
+    @Test
+    void anEarlierLifesVoteElectsNobody() {
+        assertThat(new StaleWords(cluster).playVote()).isTrue();
+    }
+
+    /** The copy counted without A. Were A's word enough for the original, its restarts would outnumber the copy's epoch. */
+    @Test
+    void aFolderLeftBehindIsNotLetInByTheOneVoterThatNeverMetItsCopy() {
+        network.drop(around(a, b).and(around(a)));
+        b.abandon();
+        Machine copy = cluster.copyToNewMachine(b);
+        copy.start();
+        within(
+                20 * SECOND,
+                () -> copy.replica(GROUP)
+                        .filter(replica -> !replica.recovering())
+                        .isPresent());
+
+        network.drop(around(a, b));
+        b.comeOutOfRetirement();
+        world.runFor(10 * SECOND);
+
+        assertThat(replicaOn(b).recovering()).isTrue();
+    }
+}
