@@ -60,4 +60,10 @@ With part 4, an epoch is trusted only after two other voters have recorded it, a
 No test covers part 4 for tickets, or the wait for the disk before an answer.
 The first story of the vote passed without the watermarks, because the old primary simply went on with B', and nobody stood in A's term. B' now does.
 
-CAMPAIGN
+The simulator ran 1,126 seeds that draw the count of replicas, and none failed. Of those, 248 were plain ones from 3210000001 on. The other 878, from 3220000001 on, favoured power cuts, long deaths,
+old and copied folders, and deposed primaries. Twenty of them ended with `StaleWords`. Nine of those twenty were run again without the watermarks: seven failed, one passed, and one no longer reached that ending.
+How often the random faults alone made a replica spare a voter was not counted.
+
+Nine real nodes lost power and eight came back. All 96 counters answered with no operator after 51 s, which includes starting eight JVMs on three busy cores.
+
+This has not had an independent reading.
