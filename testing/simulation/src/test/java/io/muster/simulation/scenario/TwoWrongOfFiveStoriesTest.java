@@ -1,0 +1,146 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelResult;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sparing a voter must not let two wrong folders of five vouch for each other against nodes that know better. */
+class TwoWrongOfFiveStoriesTest extends Story {
+    private final Machine d = cluster.machineOf(3);
+    private final Machine e = cluster.machineOf(4);
+
+    @Override
+    Setup setup() {
+        return new Setup(5).groups(1, 5).keepFiveReplicas();
+    }
+
+    /** A, B and C confirm a call and lose power. All five are then in reach, and A refuses the other two. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 100})
+    void twoSnapshotsDoNotSpareTheVoterThatIsInReach(int millisFurther) {
+        add(3);
+        Cut lagging = network.drop(around(d, e));
+        MemoryDisk.Copy oldB = b.drive().disk().copy();
+        MemoryDisk.Copy oldC = c.drive().disk().copy();
+        assertReturns(clientOnlyOf(a).call(ADD), 4);
+        List.of(a, b, c).forEach(Machine::cutPower);
+        world.runFor(SECOND);
+        b.drive().disk().restoreSnapshot(oldB);
+        c.drive().disk().restoreSnapshot(oldC);
+
+        network.delay(packet -> around(a).test(packet) ? millisFurther * MILLISECOND : 0);
+        lagging.heal();
+        List.of(a, b, c).forEach(Machine::start);
+        Answer read = clientOnlyOf(d).call(GET);
+        world.runFor(10 * SECOND);
+
+        assertThat(!read.isGiven() || read.result().equals(ModelResult.ok(4)))
+                .as("no answer, or the right one")
+                .isTrue();
+    }
+
+    /** The copy counted without A, and C has forgotten it. D and E know that both folders are old. */
+    @Test
+    void aFolderLeftBehindIsNotLetInByASnapshotThatHasForgottenItsCopy() {
+        assertThatTheOriginalWaitsBesideAAndAnOldC();
+    }
+
+    @Test
+    void aTicketIsNotEnoughBesideTheOneVoterThatNeverMetTheCopy() {
+        leaveTicket();
+        Cut lonely = goOnAsACopyWithoutA();
+
+        assertThatTheOriginalWaits(lonely, a, b);
+    }
+
+    @Test
+    void norBesideASnapshotThatHasForgottenTheCopy() {
+        leaveTicket();
+
+        assertThatTheOriginalWaitsBesideAAndAnOldC();
+    }
+
+    @Test
+    void aTicketStillServesBesideTwoDeadNodes() {
+        List.of(d, e).forEach(Machine::cutPower);
+        add(1);
+        stopCleanly(b);
+        b.drive().disk().clearMark();
+        b.start();
+
+        assertReturns(send(ADD), 2);
+    }
+
+    @Test
+    void threeTicketsServeBesideADeadNode() {
+        e.cutPower();
+        add(1);
+        List<Machine> pods = List.of(b, c, d);
+        pods.forEach(this::stopCleanly);
+        pods.forEach(pod -> pod.drive().disk().clearMark());
+        pods.forEach(Machine::start);
+
+        assertReturns(send(ADD), 2);
+    }
+
+    /** B leaves it with A, its first partner. */
+    private void leaveTicket() {
+        e.crash();
+        world.runFor(SECOND);
+        stopCleanly(b);
+        e.start();
+        untilItCounts(e);
+    }
+
+    private Cut goOnAsACopyWithoutA() {
+        Cut lonely = network.drop(around(a));
+        b.abandon();
+        Machine copy = cluster.copyToNewMachine(b);
+        copy.start();
+        untilItCounts(copy);
+        assertReturns(clientOnlyOf(d).call(ADD), 1);
+        return lonely;
+    }
+
+    private void assertThatTheOriginalWaitsBesideAAndAnOldC() {
+        MemoryDisk.Copy old = c.drive().disk().copy();
+        Cut lonely = goOnAsACopyWithoutA();
+        c.cutPower();
+        c.drive().disk().restoreSnapshot(old);
+        c.start();
+        assertThatTheOriginalWaits(lonely, a, b, c);
+    }
+
+    private void assertThatTheOriginalWaits(Cut lonely, Machine... side) {
+        network.drop(around(side));
+        lonely.heal();
+        b.comeOutOfRetirement();
+        world.runFor(10 * SECOND);
+        assertThat(replicaOn(b).recovering()).isTrue();
+    }
+
+    private void stopCleanly(Machine machine) {
+        machine.stopGracefully();
+        within(20 * SECOND, () -> machine.running() == null);
+    }
+
+    private void untilItCounts(Machine machine) {
+        within(
+                20 * SECOND,
+                () -> machine.replica(GROUP)
+                        .filter(replica -> !replica.recovering())
+                        .isPresent());
+    }
+}
