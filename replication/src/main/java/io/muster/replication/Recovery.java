@@ -242,13 +242,17 @@ final class Recovery {
                 && (isAnyTrusted() || state.host.mayRecoverUnaided(witnesses().isEmpty()));
     }
 
-    /** A folder that is known to be wrong needs witnesses that are known to be right, or two old folders could agree. */
+    /**
+     * A folder that is known to be wrong needs witnesses that are known to be right, or two old folders could agree. For the
+     * same reason the silent voter first gets a chance to refuse this one, and is not spared if it does.
+     */
     private boolean canSpareTheSilent() {
         Trust least = state.standing().compareTo(Trust.SUSPECT) < 0 ? Trust.MARKED : Trust.SUSPECT;
         Predicate<RecoveryResponse> counts =
                 response -> response.standing().compareTo(least) >= 0 && isFromOneOfFive(response);
         return state.host.isRaised()
                 && silentWitnesses().size() == 1
+                && state.host.mayRecoverUnaided(false)
                 && memberships()
                         .allMatch(membership -> membership.seats() >= FEWEST_VOTERS_TO_SPARE_ONE
                                 && membership.wouldKnowOfAnyCommit(countAnswers(membership, counts)));
@@ -260,13 +264,18 @@ final class Recovery {
                 && response.committed().isVoter(state.self);
     }
 
-    /** A copy may have counted without the word of one voter of five, who knows no better even after one has been added or removed. */
+    /**
+     * A copy may have counted without the word of one voter of five, who knows no better even after one has been added or
+     * removed. A witness that is itself in doubt may have forgotten the copy, so with such a one it takes one answer more.
+     */
     private boolean wouldHaveHeardOfACopy() {
         return !state.host.isRaised()
-                || memberships()
-                        .allMatch(membership -> membership.seats() <= 3
-                                || membership.wouldKnowOfAnyCommit(
-                                        1 + countAnswers(membership, response -> response.standing() != Trust.LOST)));
+                || memberships().allMatch(membership -> {
+                    long intact = countAnswers(
+                            membership, response -> response.standing().isIntact());
+                    long notLost = countAnswers(membership, response -> response.standing() != Trust.LOST);
+                    return membership.seats() <= 3 || membership.wouldKnowOfAnyCommit(Math.max(1 + intact, notLost));
+                });
     }
 
     private long countAnswers(Membership membership, Predicate<RecoveryResponse> counts) {
