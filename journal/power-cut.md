@@ -66,4 +66,40 @@ How often the random faults alone made a replica spare a voter was not counted.
 
 Nine real nodes lost power and eight came back. All 96 counters answered with no operator after 51 s, which includes starting eight JVMs on three busy cores.
 
-This has not had an independent reading.
+## An independent reading
+
+**Verdict: land it after these fixes.** With one wrong folder, the reader found no history that breaks it. With two, there were two, and the manual promised that both were harmless.
+The fixes are in the commit "Let no second wrong folder of five vouch for the first". They are the reader's own, so they have had no second reading, and the seeds above ran before them.
+
+### Found
+
+The stories are in `TwoWrongOfFiveStoriesTest`. Four of its eight failed before the fixes, and all pass now.
+
+1. **A voter was spared without being waited for at all.** A, B and C confirm a call while D and E lag. The three lose power, and B and C come back on snapshots. All five are in reach.
+   If A's links took 20 ms longer, B and C recovered by each other, D and E, and a counter went from 4 back to 3. The story passes without the rule of sparing.
+   Nor did A's refusal stop them, since A was itself recovering. Now a replica spares a voter only under `mayRecoverUnaided`: it has listened for 1.5 s since its start, and nobody refuses it.
+   A node that takes longer than that to answer is out of reach, and the manual says so.
+2. **A witness in doubt counted towards a mark or a ticket.** B's copy counts without A. C goes back to a snapshot from before it met the copy. B's original then counted, by the answers of A and C,
+   although it lacked a confirmed call, and D and E knew both folders to be old. That breaks the premise that `learn` rests on. The stories stop there, and show no wrong answer.
+   Now it takes two answers that are marked or trusted, or three that are not lost. The price is that two nodes which stop together with tickets, beside two dead ones, wait for `trust-disk`.
+
+As first written, part 4 added nothing for tickets at five voters, because `hasIntactQuorum` already asked for two answers. Four stories now cover tickets: two that must wait, and two that must serve.
+
+### Read, and found sound with one wrong folder
+
+- **Stale words.** Watermarks share a packet with their vote or acknowledgement, and pass the same `admits`, so they cannot be lost or overtaken alone. A lost briefing only prolongs the sharing.
+  A read's round is voided with the index, and the shortcut through a follower never applies above three seats. With the watermarks taken out, both stories of `StaleWords` still fail after the fixes.
+- **Changes of membership.** A voter that still sees three seats cannot lag together with B, since the fourth voter needed one of them. A witness that has stopped sharing has a committed log that no stale candidate can match.
+  In a swap, all four others must answer. Entries and snapshots that carry a membership carry its watermarks.
+- **Splits.** A folder is proven for a child only once the parent has applied all that it had at its recovery. A witness that has yet to apply the split knows no membership, and does not count.
+- **Two rollbacks, one after the other.** The second learns of the first from the answers that it needs.
+- **Three replicas, and version 6.** Every new rule needs both `isRaised` and more than three seats. A swap of three has three. `waitingFor` gives what it gave. A node is raised before it reads a raised peer's packet.
+
+### The changed tests
+
+- `FiveReplicasStoriesTest`, `MessageCodecTest`, `OldMessagesTest` and `FakeGroup` are as strict as before. The assertion on the warning has moved to a story of its own.
+- **`DiskLosses` is weaker, and by more than the rule requires.** Two snapshots that nothing gives away had to go. But a second disk of five also no longer gets flipped bits outside `harmTwo`, a repeated `init`,
+  or a folder that is moved, copied or left behind, even where the first disk was emptied. The second find is of that kind. The stories above cover it, but the draws should come back wherever one of the two is empty or known to be old.
+- `StaleWords` takes seven in ten of the old-folder endings at five replicas. It should be drawn beside the others.
+
+Those two are left as they are, since a change to the draws needs a campaign of seeds.
