@@ -46,6 +46,7 @@ final class DiskLosses {
 
     private List<Integer> harmed = List.of();
     private boolean areTwoOfFiveHarmed;
+    private boolean mayHarmBeHidden;
     private boolean isSoleVoterHarmed;
     private boolean isSoleVoterMended;
     private boolean isFounded;
@@ -96,14 +97,23 @@ final class DiskLosses {
     /** Null if no disk may be lost now. The node that is still recovering can always lose its disk again. */
     @Nullable
     Machine claim(Machine wanted) {
-        boolean granted = claimAll(List.of(wanted));
-        return granted || harmed.size() == 1 ? cluster.machineOf(harmed.getFirst()) : null;
+        if (claimAsSecondOfFive(wanted)) {
+            return cluster.machineOf(wanted.id());
+        }
+        return claimAlone(wanted);
     }
 
-    /** The same for a disk that is to be emptied. Two old disks that nothing gives away could agree while a third node is silent. */
+    /** The same for harm that nothing may give away. Two such disks of five could agree while a third node is silent. */
     @Nullable
-    Machine claimToEmpty(Machine wanted) {
-        return claimAsSecondOfFive(wanted) ? cluster.machineOf(wanted.id()) : claim(wanted);
+    Machine claimForHiddenHarm(Machine wanted) {
+        Machine machine = mayHarmBeHidden ? claimAlone(wanted) : claim(wanted);
+        mayHarmBeHidden |= machine != null;
+        return machine;
+    }
+
+    private @Nullable Machine claimAlone(Machine wanted) {
+        boolean granted = claimAll(List.of(wanted));
+        return granted || harmed.size() == 1 ? cluster.machineOf(harmed.getFirst()) : null;
     }
 
     private boolean claimAsSecondOfFive(Machine wanted) {
@@ -317,7 +327,7 @@ final class DiskLosses {
                         : areTwoHarmed() ? "two lost disks" : "a lost disk";
                 cluster.world().count(harmed, "recovered from " + lost);
                 harmed = List.of();
-                areTwoOfFiveHarmed = isSoleVoterHarmed = isSoleVoterMended = false;
+                areTwoOfFiveHarmed = mayHarmBeHidden = isSoleVoterHarmed = isSoleVoterMended = false;
                 soleVoterFolders.forget();
                 writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);

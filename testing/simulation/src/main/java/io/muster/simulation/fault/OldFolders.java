@@ -48,7 +48,7 @@ public final class OldFolders {
             return;
         }
         cluster.liveClients().forEach(SimulatedClient::kill);
-        if (cluster.newestMap().replicas() == ClusterMap.MOST_REPLICAS && dice.chance(0.7)) {
+        if (cluster.newestMap().replicas() == ClusterMap.MOST_REPLICAS && dice.chance(0.4)) {
             StaleWords words = new StaleWords(cluster);
             boolean cameToIt = dice.chance(0.5) ? words.playAcknowledgement() : words.playVote();
             world.count("cluster", cameToIt ? "stale word tried" : "stale word not reached");
