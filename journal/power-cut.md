@@ -102,4 +102,6 @@ As first written, part 4 added nothing for tickets at five voters, because `hasI
   or a folder that is moved, copied or left behind, even where the first disk was emptied. The second find is of that kind. The stories above cover it, but the draws should come back wherever one of the two is empty or known to be old.
 - `StaleWords` takes seven in ten of the old-folder endings at five replicas. It should be drawn beside the others.
 
-Those two are left as they are, since a change to the draws needs a campaign of seeds.
+Both have since been changed. A second disk of five now meets every kind of harm again, unless both could have gone back unnoticed, and `StaleWords` takes four endings in ten.
+With those draws and the reader's fixes, 1,300 fresh seeds that draw five replicas passed, from 3230000001 on. Half of them favoured power cuts, long deaths and wrong folders.
+They recovered from two harmed disks of five 215 times, and ended with `StaleWords` 21 times.
