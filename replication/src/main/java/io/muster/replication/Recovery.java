@@ -266,15 +266,15 @@ final class Recovery {
 
     /**
      * A copy may have counted without the word of one voter of five, who knows no better even after one has been added or
-     * removed. A witness that is itself in doubt may have forgotten the copy, so with such a one it takes one answer more.
+     * removed. A witness that is not yet trusted may have forgotten the copy, or have been left behind together with this
+     * folder, so with such a one it takes one answer more.
      */
     private boolean wouldHaveHeardOfACopy() {
         return !state.host.isRaised()
                 || memberships().allMatch(membership -> {
-                    long intact = countAnswers(
-                            membership, response -> response.standing().isIntact());
+                    long trusted = countAnswers(membership, response -> response.standing() == Trust.TRUSTED);
                     long notLost = countAnswers(membership, response -> response.standing() != Trust.LOST);
-                    return membership.seats() <= 3 || membership.wouldKnowOfAnyCommit(Math.max(1 + intact, notLost));
+                    return membership.seats() <= 3 || membership.wouldKnowOfAnyCommit(Math.max(1 + trusted, notLost));
                 });
     }
 

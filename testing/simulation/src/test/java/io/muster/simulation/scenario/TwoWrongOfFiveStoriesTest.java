@@ -57,6 +57,71 @@ class TwoWrongOfFiveStoriesTest extends Story {
         assertThatTheOriginalWaitsBesideAAndAnOldC();
     }
 
+    /** Clones of whole disks pass for reboots, and count without A. Neither original has met the other's clone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFoldersLeftBehindTogetherDoNotLetEachOtherIn(boolean areTheOthersInReach) {
+        add(1);
+        Cut lonely = network.drop(around(a));
+        List<Machine> originals = List.of(b, c);
+        originals.forEach(Machine::abandon);
+        List<Machine> clones = originals.stream().map(this::cloneDiskOf).toList();
+        clones.forEach(Machine::start);
+        clones.forEach(this::untilItCounts);
+        assertReturns(clientOnlyOf(d).call(ADD), 2);
+
+        if (areTheOthersInReach) {
+            network.delay(packet -> around(a, b, c).test(packet) ? 400 * MILLISECOND : 0);
+        } else {
+            network.drop(around(a, b, c));
+        }
+        lonely.heal();
+        originals.forEach(Machine::comeOutOfRetirement);
+        Answer stale = clientOnlyOf(a).call(ADD);
+        world.runFor(10 * SECOND);
+
+        assertThat(!stale.isGiven() || stale.result().equals(ModelResult.ok(3)))
+                .as("no answer, or the right one")
+                .isTrue();
+    }
+
+    @Test
+    void oneRestartStillServesBesideTwoDeadNodes() {
+        List.of(d, e).forEach(Machine::cutPower);
+        add(1);
+        restart(b);
+
+        assertReturns(send(ADD), 2);
+    }
+
+    @Test
+    void twoRestartsServeBesideOneDeadNode() {
+        e.cutPower();
+        add(1);
+        List.of(b, c).forEach(this::restart);
+
+        assertReturns(send(ADD), 2);
+    }
+
+    /** To the three, that looks like two folders that were left behind. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoRestartsBesideTwoDeadNodesNeedTheOperator(boolean leaveTickets) {
+        List.of(d, e).forEach(Machine::cutPower);
+        add(1);
+        List<Machine> both = List.of(b, c);
+        both.forEach(leaveTickets ? this::stopCleanly : Machine::crash);
+        both.forEach(Machine::start);
+        Answer call = send(ADD);
+        assertNoAnswerFor(5 * SECOND, call);
+        assertThat(cluster.health().stuckGroups())
+                .isNotEmpty()
+                .allMatch(stuck -> stuck.advice().contains("trust-disk"));
+
+        assertThat(both).allMatch(cluster.operator()::trustDisk);
+        assertReturns(call, 2);
+    }
+
     @Test
     void aTicketIsNotEnoughBesideTheOneVoterThatNeverMetTheCopy() {
         leaveTicket();
@@ -93,6 +158,12 @@ class TwoWrongOfFiveStoriesTest extends Story {
         pods.forEach(Machine::start);
 
         assertReturns(send(ADD), 2);
+    }
+
+    private Machine cloneDiskOf(Machine original) {
+        Machine clone = cluster.copyToNewMachine(original);
+        clone.drive().disk().restoreSnapshot(original.drive().disk().copy());
+        return clone;
     }
 
     /** B leaves it with A, its first partner. */
