@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** One node answers its clients, but cannot do their work. */
@@ -32,6 +35,29 @@ class UnfitNodeStoriesTest extends Story {
         world.runFor(2 * SECOND);
         assertReturns(clientOf(c).call(ADD), 1L);
         cut.heal();
+    }
+
+    /** Seed 80053373. No node has written down that the entry was committed, so none replays it at its start. */
+    @Test
+    void nodesWhoseClocksWentBackRoundARestartTakeUpTheTimeInTheirLog() {
+        long jump = 2 * 24 * 60 * MINUTE;
+        cluster.members().forEach(machine -> machine.stepWallClock(jump));
+        world.runFor(100 * MILLISECOND);
+        long logged = timeOn(a);
+        add(1);
+        cluster.members().forEach(Machine::cutPower);
+        cluster.members().forEach(machine -> machine.stepWallClock(-jump));
+        cluster.members().forEach(Machine::start);
+        within(SECOND, () -> a.running() != null);
+        assertThat(timeOn(a)).isLessThan(logged);
+
+        assertReturns(send(ADD), 2);
+        assertThat(timeOn(primary())).isGreaterThanOrEqualTo(logged);
+    }
+
+    private static long timeOn(Machine machine) {
+        RunningNode running = Objects.requireNonNull(machine.running());
+        return running.node().newRelay(running::execute).clusterTime();
     }
 
     @Test
