@@ -81,6 +81,20 @@ class NamespaceRestoreTest {
     }
 
     @Test
+    void aDropAlsoFreesThePartOfABatchThatAnInterruptionLeft() {
+        long before = target.state.view().bytes();
+        range(target, "restore-namespace", 1, 9, 0);
+        range(target, "restore-load", 1, 1, new byte[1 << 20], false);
+        range(target, "drop", 8);
+        assertThat(target.state.view().bytes()).isGreaterThan(1 << 20);
+
+        range(target, "drop", 9);
+        assertThat(range(target, "restore-load", 1, 2, new byte[1 << 20], false))
+                .isEqualTo(Status.FAILED);
+        assertThat(target.state.view().bytes()).isEqualTo(before);
+    }
+
+    @Test
     void itNeedsAnUnusedGenerationAndVersion7() {
         assertThat(range(target, "restore-namespace", 1, 5, 0)).isEqualTo(Status.FAILED);
         assertThat(range(target, "restore-namespace", 1, 0, 0)).isEqualTo(Status.FAILED);

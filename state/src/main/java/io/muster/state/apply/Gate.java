@@ -178,6 +178,14 @@ public final class Gate {
         return true;
     }
 
+    /** The part of a batch that an interrupted restore left would otherwise take room until the next one. */
+    void onDropped(long dropped) {
+        if (dropped == arrivingGeneration()) {
+            stage = Stage.BROKEN;
+            fragments = new byte[0];
+        }
+    }
+
     /** The generation that is being restored alone, or 0. */
     long arrivingGeneration() {
         return isUnderWay() ? generation : 0;

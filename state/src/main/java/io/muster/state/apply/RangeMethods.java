@@ -96,7 +96,12 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
         }
         switch (method) {
             case "seal" -> Arrays.stream(generations).forEach(spaces::seal);
-            case "drop" -> Arrays.stream(generations).forEach(generation -> spaces.drop(generation, logged));
+            case "drop" -> {
+                for (long generation : generations) {
+                    spaces.drop(generation, logged);
+                    others.gate().onDropped(generation);
+                }
+            }
             default -> spaces.setOverQuota(generations);
         }
         return Values.result(end);
