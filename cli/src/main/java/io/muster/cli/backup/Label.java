@@ -13,6 +13,10 @@ record Label(String clusterId, String id) {
         return new Label(clusterId, SALVAGED + id);
     }
 
+    static boolean isOfCluster(String label, String clusterId) {
+        return label.startsWith(clusterId + "/");
+    }
+
     /** The file in its place may be all that is left of a cluster, the only way back from an upgrade, or whole where a salvage is not. */
     void requireMayReplace(Path file, int format) throws IOException {
         BackupFile.Head head = Files.exists(file) ? BackupFile.headOf(file) : null;
@@ -20,7 +24,7 @@ record Label(String clusterId, String id) {
             return;
         }
         String old = head.label();
-        if (!old.startsWith(clusterId + "/")) {
+        if (!isOfCluster(old, clusterId)) {
             throw CommandFailure.refused(file + " is a backup of another cluster, " + old.split("/", 2)[0]
                     + ", and this one is " + clusterId + ". Move that file away, or give another name");
         } else if (head.format() != format) {

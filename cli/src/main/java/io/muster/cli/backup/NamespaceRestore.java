@@ -14,6 +14,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.snapshot.NamespaceSieve;
 import io.muster.state.snapshot.NamespaceSurvey;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +62,7 @@ final class NamespaceRestore {
 
     Namespace into(Muster muster, String name) throws IOException {
         Ranges ranges = new Ranges(muster);
-        requireTypes(ranges);
+        requireTypes(muster, ranges);
         if (muster.namespaces().find(name).isPresent()) {
             throw CommandFailure.refused(
                     "the cluster has a namespace " + name + ": drop it, or give another with --as");
@@ -88,14 +89,24 @@ final class NamespaceRestore {
         return new Namespace(created.clusterId(), name, created.generation());
     }
 
-    /** Types belong to the whole cluster, so a restore that changed one would change other namespaces' objects. */
-    private void requireTypes(Ranges ranges) {
+    /**
+     * Types belong to the whole cluster, so a restore that changed one would change other namespaces' objects. Only the
+     * backup's own cluster has checked its later versions against that one: elsewhere a field could be lost unnoticed.
+     */
+    private void requireTypes(Muster muster, Ranges ranges) {
+        boolean isOwnCluster =
+                Label.isOfCluster(backup.label(), muster.clusterId().orElseThrow());
         List<DeployedType> deployed = DeployedType.in(ranges.read(0, Slots.COUNT, "types"));
-        survey.deployedTypesOf(saved.generation()).forEach((name, version) -> {
+        survey.deployedTypesOf(saved.generation()).forEach((name, type) -> {
+            long version = type.version();
             if (deployed.stream()
                     .noneMatch(it -> it.name().equals(name) && it.version() >= version && it.everywhere())) {
                 throw CommandFailure.refused("the namespace has objects of the type " + name + " at version " + version
                         + ", which this cluster lacks: deploy it first, or restore all into a new cluster");
+            }
+            if (!isOwnCluster && !type.jar().equals(ByteBuffer.wrap(DeployedType.jarOf(muster, name)))) {
+                throw CommandFailure.refused("the type " + name + " has another jar here than in the cluster that was"
+                        + " backed up, so its objects could lose fields: restore all into a new cluster");
             }
         });
     }

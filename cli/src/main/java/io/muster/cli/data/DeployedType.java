@@ -54,7 +54,7 @@ public record DeployedType(
     }
 
     /** Empty if the type has not been deployed. */
-    static byte[] jarOf(Muster muster, String type) {
+    public static byte[] jarOf(Muster muster, String type) {
         Object answer = muster.read(Operation.RANGE_TYPE, "0", "jar", type);
         return answer instanceof Map<?, ?> fields && fields.get("jar") instanceof byte[] jar ? jar : new byte[0];
     }

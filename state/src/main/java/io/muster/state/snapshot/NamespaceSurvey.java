@@ -6,18 +6,23 @@ import io.muster.protocol.ByteReader;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /** Reads through every group's snapshot, for what a restore of one namespace must know before it begins. */
 public final class NamespaceSurvey {
     private final String registryType;
     private final BiConsumer<ByteReader, Long> registryReader;
-    private final Map<String, Long> deployedVersions = new HashMap<>();
+    private final Map<String, SavedType> deployed = new HashMap<>();
     private final Map<Long, Map<String, Long>> countsByType = new HashMap<>();
+
+    public record SavedType(long version, ByteBuffer jar) {}
 
     /** The reader gets the saved state of the directory's object of that type, and its group's time. */
     public NamespaceSurvey(String registryType, BiConsumer<ByteReader, Long> registryReader) {
@@ -32,7 +37,10 @@ public final class NamespaceSurvey {
 
             @Override
             public void type(ByteReader saved) {
-                deployedVersions.merge(saved.text(), saved.varint(), Math::max);
+                deployed.merge(
+                        saved.text(),
+                        new SavedType(saved.varint(), ByteBuffer.wrap(saved.blob())),
+                        BinaryOperator.maxBy(Comparator.comparingLong(SavedType::version)));
             }
 
             @Override
@@ -57,9 +65,9 @@ public final class NamespaceSurvey {
                 .sum();
     }
 
-    /** The deployed types of its objects, with their versions. */
-    public Map<String, Long> deployedTypesOf(long generation) {
-        Map<String, Long> used = new TreeMap<>(deployedVersions);
+    /** The deployed types of its objects, at their newest versions. */
+    public Map<String, SavedType> deployedTypesOf(long generation) {
+        Map<String, SavedType> used = new TreeMap<>(deployed);
         used.keySet().retainAll(countsByType.getOrDefault(generation, Map.of()).keySet());
         return used;
     }

@@ -220,6 +220,41 @@ class BackupIT {
         }
     }
 
+    @Test
+    void aNamespaceDoesNotTakeAnotherClustersTypeOfTheSameNameForItsOwn() throws Exception {
+        Path books = folder.resolve("books.backup");
+        Path original = UserJars.ledger(folder, "ledger", "return total += amount;");
+        try (LocalCluster source = LocalCluster.create(folder.resolve("source"), 1)) {
+            Shell shell = shellOf(source);
+            shell.run("deploy", original).succeeds();
+            shell.run("namespace create books").succeeds();
+            shell.run("call ledger book add 7 --namespace books").succeeds();
+            shell.run("backup", books).succeeds();
+            shell.run("deploy", UserJars.ledger(folder, "ledger", "return total += 2 * amount;"))
+                    .succeeds();
+            shell.run("restore --namespace books --as again", books).succeeds();
+            assertThat(shell.run("call ledger book add 1 --namespace again").succeeds())
+                    .isEqualToIgnoringNewLines("9");
+        }
+        try (LocalCluster other = LocalCluster.create(folder.resolve("other"), 1)) {
+            Shell shell = shellOf(other);
+            Path renamed = UserJars.build(folder, "Ledger", """
+                    @SharedType("ledger") public interface Ledger { long add(long amount); }
+                    class Book implements Ledger { long sum; public long add(long amount) { return sum += amount; } }
+                    """);
+            shell.run("restore --namespace books", books).fails(1, "deploy it first");
+            shell.run("deploy", renamed).succeeds();
+            shell.run("restore --namespace books", books).fails(1, "another jar");
+        }
+        try (LocalCluster alike = LocalCluster.create(folder.resolve("alike"), 1)) {
+            Shell shell = shellOf(alike);
+            shell.run("deploy", original).succeeds();
+            shell.run("restore --namespace books", books).succeeds();
+            assertThat(shell.run("call ledger book add 1 --namespace books").succeeds())
+                    .isEqualToIgnoringNewLines("8");
+        }
+    }
+
     /** A new generation is a random leap away, so only the saved directory shows which one it counts from. */
     private static void checkLastGeneration(LocalCluster cluster) throws Exception {
         Path again = folder.resolve("again.backup");
