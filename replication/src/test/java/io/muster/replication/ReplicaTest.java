@@ -446,6 +446,27 @@ class ReplicaTest {
                 .allSatisfy(host -> assertThat(host.committed()).containsExactly(6, 8));
     }
 
+    /** Seed 118845. Beside a dead voter it cannot recover as a learner, so only its admission says that it has lost nothing. */
+    @Test
+    void aNewcomerIsNotLostWhenItIsPromotedBesideADeadVoter() {
+        FakeGroup moving = new FakeGroup(3);
+        Host first = moving.host(0);
+        moving.host(2).stop();
+        Host newcomer = moving.add();
+        newcomer.wipe();
+        newcomer.start();
+        List<Integer> target = List.of(first.id, moving.host(1).id, newcomer.id);
+        first.replica.leader().moveTo(1, target);
+        moving.run(500);
+        newcomer.stop();
+        first.replica.leader().moveTo(1, target);
+        assertThat(first.replica.log().membership().voters()).contains(newcomer.id);
+
+        newcomer.restartProcess();
+        assertThat(newcomer.replica.isRecovering()).isTrue();
+        assertThat(newcomer.replica.hardState().lost()).isFalse();
+    }
+
     @Test
     void aNewcomerThatMissesItsPromotionDoesNotCountAsASecondLostDisk() {
         FakeGroup growing = new FakeGroup(2);

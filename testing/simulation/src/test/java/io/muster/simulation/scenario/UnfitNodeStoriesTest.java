@@ -41,15 +41,17 @@ class UnfitNodeStoriesTest extends Story {
     @Test
     void nodesWhoseClocksWentBackRoundARestartTakeUpTheTimeInTheirLog() {
         long jump = 2 * 24 * 60 * MINUTE;
+        long logged = timeOn(a) + jump / MILLISECOND;
         cluster.members().forEach(machine -> machine.stepWallClock(jump));
-        world.runFor(100 * MILLISECOND);
-        long logged = timeOn(a);
+        assertThat(world.pollUntil(() -> timeOn(a) >= logged, 50 * MILLISECOND, 5 * SECOND))
+                .isTrue();
         add(1);
         cluster.members().forEach(Machine::cutPower);
+        world.runFor(SECOND); // Packets on their way would tell the time too.
         cluster.members().forEach(machine -> machine.stepWallClock(-jump));
         cluster.members().forEach(Machine::start);
-        within(SECOND, () -> a.running() != null);
-        assertThat(timeOn(a)).isLessThan(logged);
+        within(SECOND, () -> cluster.members().stream().allMatch(machine -> machine.running() != null));
+        assertThat(cluster.members()).allMatch(machine -> timeOn(machine) < logged);
 
         assertReturns(send(ADD), 2);
         assertThat(timeOn(primary())).isGreaterThanOrEqualTo(logged);
