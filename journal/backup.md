@@ -58,6 +58,15 @@ Reading the relays found one trap: they remember a generation's name for tenants
 
 The simulator ends some runs by restoring their objects as a namespace into a new cluster that has faults and work of its own. In 725 fresh seeds that happened 345 times, and none failed.
 
+A second reader found two faults:
+
+- **A type was taken for the backup's by its name and version number,** which mean nothing in another cluster. Beside a jar that called its field otherwise, the restore succeeded and the object was empty.
+  Another cluster must now have the very same jar. Comparing the fields would not do, since the history that says how to read old objects is kept by version number.
+- **The start of a large batch stayed in the gate** after an interrupted restore had been dropped, and took room until the next one. The drop now frees it.
+
+On three real nodes, two backups were taken in the middle of a set of tasks, named workers' allreduces and barriers, held leases and calls of a deployed type. Each was restored beside the original, which kept running,
+and the work was finished in all three with exact totals. The command was killed twice and a node once. A client of another namespace had no failed call in 5,618. A run that was restored in the middle of its calls left its original alone.
+
 ## Pipes
 
 | Option | Outcome |

@@ -105,3 +105,41 @@ As first written, part 4 added nothing for tickets at five voters, because `hasI
 Both have since been changed. A second disk of five now meets every kind of harm again, unless both could have gone back unnoticed, and `StaleWords` takes four endings in ten.
 With those draws and the reader's fixes, 1,300 fresh seeds that draw five replicas passed, from 3230000001 on. Half of them favoured power cuts, long deaths and wrong folders.
 They recovered from two harmed disks of five 215 times, and ended with `StaleWords` 21 times.
+
+## A second reading
+
+**Verdict: land it after one more fix,** which is in the commit "Let no two folders of five that were left behind count by each other". With one wrong folder, this reader too found no history that breaks the rule.
+The first reader's wait for refusals is sound. A long replay cannot use it up, since the node's clock stands still until its first turn.
+
+### Found
+
+**Two marks vouched for each other.** The first reading let a witness that is only marked count as much as a trusted one.
+
+1. A is cut off. B and C are stopped, and moved by cloning their whole disks. To D and E that is a power cut, so the clones count without A, and confirm a call.
+2. The originals are started again, with their marks. Neither has met the other's clone, and A has met none.
+3. Each counts by A's answer and the other's. The three elect a second primary in a term that the clones have used.
+
+That happened even with all five in reach, when the clones, D and E were 400 ms further away, because a mark does not wait for refusals. Without the rule of sparing, the clones wait for A, who then refuses the originals.
+A mark or a ticket now takes two *trusted* answers, or three that are not lost. `twoFoldersLeftBehindTogetherDoNotLetEachOtherIn` failed in both its forms before.
+
+Making such a pair listen for 1.5 s was the other option. It would have left the split brain wherever the cut lasts.
+
+The price is that two processes which restart together beside two dead nodes wait for `trust-disk`, as two tickets already did. Four of the five are down at once there. A story shows that `status` gives that advice, and that it works.
+
+If the originals never stop, nothing can tell the clones from a power cut. The manual now lists that among the impossible cases.
+
+**The promise for two wrong folders was too wide.** A donor that falls silent for 2 s is forgotten, and can then be spared. So the third node must stay up until the two count, and the manual now says so. This was found by reading, and has no story.
+
+### Where five replicas now wait, and did not before
+
+- Two nodes stop together, by a crash or with tickets, beside two dead ones.
+- A process restarts, and only one trusted partner and one other are in reach. In a swap, it takes one answer more.
+
+Nothing changes at three replicas or at version 6. A move of three is always a swap, so such a group never has a fourth seat.
+
+### The simulator's harm to disks
+
+It is as strict as before, but for one thing: once a disk of five has been rolled back or has had bits flipped, no second one is.
+That gives up a little more than it must, since a copied folder and most flipped bits give themselves away. `harmTwo` still draws such pairs. `OldFolders` keeps all its earlier endings.
+
+Its moves and copies are never clones of whole disks, so no seed could have found the history above. Only the stories guard it.

@@ -376,3 +376,24 @@ It ran 28,161 seeds from 1200000000, 2,000 at a time, each range on the newest c
 | 1200000509, 1200014478, 1200021637, 1200022837 | Faults of the checkers, which were mended. |
 | 1200015906 | [Small calls narrowed a window that was already tiny](bugs/bulk-rounds-outlast-the-simulator.md). |
 | 1200026416, at 90d05d850 | A task's worker lost its lease, though no fault had reached it. [It had been told to stop renewing](bugs/next-task-lapses-after-a-wave.md). |
+
+## Seeds that once failed
+
+`SeedsTest` keeps 30 seeds that once found a bug. With seven of those bugs put back at once, all 30 passed, both with leases and without. So they are ordinary seeds by now, as that test's comment expects,
+and what matters is whether each bug has a test of its own.
+
+| Seeds | With the bug put back, this fails |
+|---|---|
+| 294, 169 | `aFollowerThatLoggedASplitMakesTheChildEvenIfASnapshotOvertakesIt` |
+| 68, 74, 90, 132, 221 | `aFollowerThatMissedASplitDoesNotCountAsASecondLostDisk` |
+| 112466 | `aLoneVoterNeverLeadsOneTermTwice`, and `SoleVoterTest` |
+| 118845 | Neither of its two tests did, since their newcomers recover as learners. `aNewcomerIsNotLostWhenItIsPromotedBesideADeadVoter` is new. |
+| 120470 | `aStalledPrimaryHandsOverEvenIfBothFollowersAreSlow` |
+| 1004793 | `aLeaderDoesNotStandAgainstItsSuccessorWhoseDiskIsSlow` |
+| 1067464 | `theOnlyNodeIsTriedAgainBesideAHandshakeThatHangs` |
+| 2022724, 2026571, 2041932 | `aLateCopyOfAnEarlierPauseStopsNothing` |
+| 80020163 | `aRelayIsCrowdedWheneverACallIsInLine` |
+| 80053373 | It had no test. `nodesWhoseClocksWentBackRoundARestartTakeUpTheTimeInTheirLog` is new. Its first form passed with the bug, because packets from before the power cut told the time. |
+| 720000596 | `aClaimThatHaltsTheSetHalfwayLeavesNothingThatASnapshotLacks` |
+
+The bugs of 120, of 22056 and its five fellows, and of 51391 and 52590 were not put back. Seeds 1408, 14069 and 127577 showed faults of the simulator itself.
