@@ -66,6 +66,7 @@ A second reader found two faults:
 
 On three real nodes, two backups were taken in the middle of a set of tasks, named workers' allreduces and barriers, held leases and calls of a deployed type. Each was restored beside the original, which kept running,
 and the work was finished in all three with exact totals. The command was killed twice and a node once. A client of another namespace had no failed call in 5,618. A run that was restored in the middle of its calls left its original alone.
+A restored namespace was held to its tenant's quota, and one that did not fit was dropped again.
 
 ## Pipes
 

@@ -137,6 +137,13 @@ If the originals never stop, nothing can tell the clones from a power cut. The m
 
 Nothing changes at three replicas or at version 6. A move of three is always a swap, so such a group never has a fourth seat.
 
+### What ran
+
+With the fix, over 200 fresh seeds that draw five replicas passed, from 3240000001 on. Half of them favoured power cuts and wrong folders.
+
+Six stories of outages ran on real nodes. Before the fix, four clusters at a time shared three cores, at a load average of up to 576, and three stories ran out of time with no wrong answer:
+the power cut, the dead zone and the rolling upgrade. Their logs were not kept. With the fix, one cluster at a time, all six passed. The power cut took 43 s, of which about 27 s went on starting eight JVMs.
+
 ### The simulator's harm to disks
 
 It is as strict as before, but for one thing: once a disk of five has been rolled back or has had bits flipped, no second one is.
