@@ -181,7 +181,7 @@ def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, ex
 
 def test_a_throttled_fleet_gives_each_place_one_worker_first(run, lake, expected, monkeypatch):
     lay_out(monkeypatch, layout_of(2, places=2, holders=3, at_once=3))
-    allowed, places = threading.Semaphore(2), counted(monkeypatch, members._Member, "serve", lambda _, place: place)
+    allowed, places = threading.Semaphore(2), counted(monkeypatch, members._Member, "serve", lambda member: member.place)
 
     def launch(event):
         with allowed:

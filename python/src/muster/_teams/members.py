@@ -39,11 +39,12 @@ def take_part(shift: Shift, order: Order) -> bool:
     if patiently(partial(board.finished.wait, limit=0)):
         return True
     shift.desk.clear()
-    member, seat = _Member(shift, board, plan), patiently(partial(board.seats.receive, limit=0))
+    seat = patiently(partial(board.seats.receive, limit=0))
     place = (shift.seat if seat.value is None else seat.value) % plan.layout.places
+    member = _Member(shift, board, plan, place)
     try:
         with _given_back(board.seats, seat.lease), member.holding(place):
-            return member.serve(place)
+            return member.serve()
     finally:
         member.clear_if_ended()
 
@@ -59,8 +60,9 @@ def _given_back(leaser: Leaser[Blocking], lease: int | None) -> Iterator[None]:
 
 
 class _Member:
-    def __init__(self, shift: Shift, board: Board, plan: Plan) -> None:
-        self._shift, self._board, self._plan = shift, board, plan
+    def __init__(self, shift: Shift, board: Board, plan: Plan, place: int) -> None:
+        self._shift, self._board, self._plan, self.place = shift, board, plan, place
+        self._moves = board.chores(MOVE, place)
         self._chores = Chores(board, shift.desk, plan, shift.clear_if_ended)
         self._last_led: dict[object, int] = {}
         #: Each lane's name, and what it holds while it has an item.
@@ -79,14 +81,14 @@ class _Member:
         holders = self._board.holders(place)
         return _given_back(holders, patiently(holders.try_acquire))
 
-    def serve(self, place: int) -> bool:
-        board, shift = self._board, self._shift
+    def serve(self) -> bool:
+        board, shift, place = self._board, self._shift, self.place
         self._chores.shares.use(place, bool)  # Or its first chore would wait for that.
         if (limit := shift.clock.limit()) is not None:
             self._leaves_at = time.monotonic() + limit
         self._start(COUNT, board.chores(COUNT, place), self._do)
         self._start(COUNT, board.chores(COUNT, place), self._do)  # A count spends half its time in calls.
-        self._start(MOVE, board.chores(MOVE, place), self._do)
+        self._start(MOVE, self._moves, self._do)
         self._start(PACK, board.packs, self._do)
         self._start("captain", board.unbegun, partial(self._lead, lead_tops), board.topping)
         self._start("captain", board.topped, partial(self._lead, lead_subtrees), board.moving)
@@ -119,6 +121,9 @@ class _Member:
 
         def lane() -> None:
             while self._seconds_left():
+                if name == PACK and self._is_behind():
+                    self._stopped.wait(_LOOK_EVERY_SECONDS)
+                    continue
                 delivery = self._next(queue, _LONGEST_WAIT_SECONDS)
                 with busy, self._stopping_at_error():
                     self._handle(delivery, body)
@@ -131,6 +136,10 @@ class _Member:
 
         self._busy.append((name, busy := threading.Lock()))
         self._on_thread(name, lane if permits is None else partial(lane_with_permit, permits))
+
+    def _is_behind(self) -> bool:
+        """Whether to leave packs to others, who keep up with them. Only this place's workers can do its moves."""
+        return patiently(self._moves.peek) is not None and patiently(self._board.packs.peek) is None
 
     def _on_thread(self, name: str, body: Callable[[], None]) -> None:
         """When one ends, all do."""

@@ -26,6 +26,8 @@ _MOVES_OF_A_WORKER = 12
 _MOST_SHARES = 128
 #: A chore takes several trees if it would otherwise have fewer rows, or if it has to load its share.
 _ROWS_OF_A_CHORE, _MOST_TREES_OF_A_CHORE = 1_000_000, 32
+#: Unless the moving batches would then be replaced fewer times than this, and so keep in step.
+_FEWEST_WAVES = 4
 #: How many batches are in each phase for each holder of a place. A step lasts several chores' time, as some are slow.
 _TOPPING_OF_A_HOLDER, _MOVING_OF_A_HOLDER = 3, 8
 #: For the codes of moved rows: so many rows of each of so many parts.
@@ -57,7 +59,8 @@ class Layout(NamedTuple):
         places = min(shares, workers)
         holders = min(trees, workers // places)
         topping, moving = _TOPPING_OF_A_HOLDER * holders, _MOVING_OF_A_HOLDER * holders
-        batch = group = max(1, min(_ROWS_OF_A_CHORE * shares // row_count, _MOST_TREES_OF_A_CHORE, trees // moving))
+        most_trees = min(_MOST_TREES_OF_A_CHORE, trees // (_FEWEST_WAVES * moving))
+        batch = group = max(1, min(_ROWS_OF_A_CHORE * shares // row_count, most_trees))
         if shares > places * SHARES_HELD:
             topping, moving, batch, group = 1, 2, min(_MOST_TREES_OF_A_CHORE, math.ceil(trees / 2)), 2
         pack_rows = int(memory * _PACKS_SHARE) // (3 * record + _GROWING_BYTES_OF_A_ROW)
