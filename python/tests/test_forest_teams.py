@@ -181,7 +181,10 @@ def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, ex
 
 def test_a_throttled_fleet_gives_each_place_one_worker_first(run, lake, expected, monkeypatch):
     lay_out(monkeypatch, layout_of(2, places=2, holders=3, at_once=3))
-    allowed, places = threading.Semaphore(2), counted(monkeypatch, members._Member, "serve", lambda member: member.place)
+    allowed, places = (
+        threading.Semaphore(2),
+        counted(monkeypatch, members._Member, "serve", lambda member: member.place),
+    )
 
     def launch(event):
         with allowed:
@@ -241,6 +244,22 @@ def test_tops_grow_while_earlier_trees_rows_move_and_few_trees_move_at_once(run,
     with on_threads(4) as night:
         assert fitted(lake, night) == expected
     assert max(seen) == 2
+
+
+def test_an_idle_worker_takes_on_the_share_of_one_that_is_far_behind(run, lake, expected, monkeypatch, tmp_path):
+    lay_out(monkeypatch, layout_of(2, places=2, at_once=3))
+    monkeypatch.setattr(captains, "_MOVES_WORTH_A_LOAD", 2)
+    monkeypatch.setattr(captains, "_LEAST_PATIENCE_SECONDS", 10**6)
+    first, move, reported = threading.Lock(), subtrees.move, counted(monkeypatch, Board, "report")
+
+    def stuck_once(*arguments):
+        if threading.current_thread().name.endswith("move") and first.acquire(blocking=False):
+            eventually(lambda: reported[None] >= 3)
+        return move(*arguments)
+
+    monkeypatch.setattr(subtrees, "move", stuck_once)
+    with on_threads(2, storage=tmp_path) as night:
+        assert fitted(lake, night) == expected
 
 
 def test_near_the_end_another_grows_a_late_pack_and_closing_does_not_wait(run, lake, monkeypatch, tmp_path):

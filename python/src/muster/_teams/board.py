@@ -43,7 +43,7 @@ class Board:
         #: Only a worker that holds an item of these takes batches from those, which bounds how many are under way.
         self.topping, self.moving = (client.queue(f"{self._name}/{own}") for own in ("topping", "moving"))
         self.packs = client.queue(f"{self._name}/packs")
-        #: Places that have chores, but no worker.
+        #: Places that have chores but no worker, or that are far behind.
         self.visits = client.queue(f"{self._name}/visits")
 
     @property
@@ -56,6 +56,10 @@ class Board:
 
     def holders(self, place: int) -> Semaphore[Blocking]:
         return self._client.semaphore(f"{self._name}/holders/{place}")
+
+    def workers_at(self, place: int) -> int:
+        """With any visitor."""
+        return PERMITS - patiently(self.holders(place).available)
 
     def notes(self, batch: int) -> Map[Blocking]:
         """From which another captain carries on."""

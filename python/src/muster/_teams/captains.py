@@ -18,7 +18,7 @@ from .._handle import Blocking
 from .._objects import Queue
 from .._run.board import patiently
 from .._run.threads import map_on_threads
-from .board import COUNT, MOVE, PACK, PERMITS, Board, Step
+from .board import COUNT, MOVE, PACK, Board, Step
 from .plan import Plan
 from .program import grow_batch, grow_tops
 from .subtrees import Moved, Pack
@@ -32,6 +32,9 @@ _CALLS_AT_ONCE, _ITEMS_OF_A_CALL = 16, 64
 _LATE_AT_TIMES, _LEAST_PATIENCE_SECONDS = 3, 10.0
 #: The same near the fit's end, when workers are idle anyway.
 _LATE_AT_TIMES_IN_HASTE = 1.5
+#: With more, a slow one hardly holds its place up.
+_FEW_HOLDERS = 2
+_MOVES_WORTH_A_LOAD = 4
 #: Until most are done.
 _FIRST_PATIENCE_SECONDS = 60.0
 
@@ -176,7 +179,10 @@ class _Captain:
         while (found := patiently(total)) is None:
             self._check()
             self._require_lead(step)
-            late = patience.late_among(patiently(totals.status)["missing"] or range(step.parties))
+            missing = patiently(totals.status)["missing"] or range(step.parties)
+            if step.kind == MOVE and 2 * len(missing) <= step.parties:
+                self._send_help({share % self._layout.places for share in missing})
+            late = patience.late_among(missing)
             stuck = [own for own in late if patience.is_stuck(own, patiently(self._queue_of(step, own).peek))]
             self._put(step, stuck, packs, for_anyone=self._layout.holders == 1 or patience.repeats > 1)
         name, seconds = f"{step.kind}-{step.number}", time.monotonic() - start
@@ -215,13 +221,20 @@ class _Captain:
         board, places = self._board, range(self._layout.places)
 
         def is_deserted(place: int) -> bool:
-            is_empty = patiently(board.holders(place).available) == PERMITS
-            return is_empty and patiently(board.chores(kind, place).peek) is not None
+            return not board.workers_at(place) and patiently(board.chores(kind, place).peek) is not None
 
         if patiently(board.seats.peek) in places and patiently(board.visits.peek) is None:
             are_deserted = map_on_threads("muster-forest", _CALLS_AT_ONCE, is_deserted, places)
             if deserted := [place for place in places if are_deserted[place]]:
                 patiently(board.visits.put_all, deserted)
+
+    def _send_help(self, places: Iterable[int]) -> None:
+        """To those of the places that are so far behind that another worker's load pays."""
+        board, layout = self._board, self._layout
+        for place in places if layout.holders <= _FEW_HOLDERS and layout.shares == layout.places else ():
+            is_behind = patiently(board.chores(MOVE, place).size) >= _MOVES_WORTH_A_LOAD * layout.holders
+            if is_behind and board.workers_at(place) <= layout.holders and patiently(board.visits.peek) is None:
+                patiently(board.visits.put, place)
 
     def _require_lead(self, step: Step) -> None:
         is_over = self._board.is_reported(self._last_tree)

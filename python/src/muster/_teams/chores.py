@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import pickle
+import threading
 import time
 from functools import partial
 from typing import Any, Callable
@@ -24,6 +25,8 @@ class Chores:
     def __init__(self, board: Board, desk: Desk, plan: Plan, clear_if_ended: Callable[[], None]) -> None:
         self._board, self._desk, self._plan = board, desk, plan
         self.shares = Shares(partial(plan.load, board.shelf))
+        #: There is memory for one move at a time.
+        self._moving = threading.Lock()
         self._clear_if_ended = clear_if_ended
 
     def do(self, item: list[Any]) -> None:
@@ -50,7 +53,8 @@ class Chores:
         self._clear_if_late(step)
 
     def _move(self, step: Step, share: int, outlines: Any) -> None:
-        moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._plan, outlines))
+        with self._moving:
+            moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._plan, outlines))
         self._record(step, share, moved, [own.name for own in moved if own.name])
 
     def _grow(self, step: Step, party: int, pack: subtrees.Pack) -> None:

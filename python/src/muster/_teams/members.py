@@ -18,7 +18,7 @@ from .._leased import Delivery
 from .._objects import Leaser, Queue
 from .._run.board import patiently
 from .._run.serving import MARGIN
-from .board import COUNT, MOVE, PACK, PERMITS, Board
+from .board import COUNT, MOVE, PACK, Board
 from .captains import lead_subtrees, lead_tops
 from .chores import Chores
 from .plan import Plan
@@ -186,7 +186,9 @@ class _Member:
         lead(self._board, self._plan, batch, self._check)
 
     def _visit(self, place: int) -> None:
-        if patiently(self._board.holders(place).available) == PERMITS:
+        there = self._board.workers_at(place)
+        may_help = there <= self._plan.layout.holders and place != self.place
+        if not there or (may_help and patiently(self._moves.peek) is None):
             with self.holding(place):
                 for kind in COUNT, MOVE:
                     while (delivery := self._next(self._board.chores(kind, place), 0)).lease is not None:
