@@ -30,8 +30,8 @@ _LOOK_EVERY_SECONDS = 0.5
 _CALLS_AT_ONCE, _ITEMS_OF_A_CALL = 16, 64
 #: A chore is late once its step has taken so many times as long as most others needed, and at least so many seconds.
 _LATE_AT_TIMES, _LEAST_PATIENCE_SECONDS = 3, 10.0
-#: The same near the fit's end, when workers are idle anyway.
-_LATE_AT_TIMES_IN_HASTE = 1.5
+#: The same near the fit's end, when workers are idle anyway, and the most of a step's chores that are late then.
+_LATE_AT_TIMES_IN_HASTE, _SHARE_LATE_IN_HASTE = 1.5, 0.2
 #: With more, a slow one hardly holds its place up.
 _FEW_HOLDERS = 2
 _MOVES_WORTH_A_LOAD = 4
@@ -92,7 +92,8 @@ class _Patience:
             is_late = waited > _FIRST_PATIENCE_SECONDS
             self._usual = waited if 2 * len(missing) <= self._parties else None
         else:
-            is_hasty = waited > _LATE_AT_TIMES_IN_HASTE * self._usual and not self.repeats and self._is_in_haste()
+            are_few = len(missing) <= max(1, _SHARE_LATE_IN_HASTE * self._parties) and not self.repeats
+            is_hasty = are_few and waited > _LATE_AT_TIMES_IN_HASTE * self._usual and self._is_in_haste()
             is_late = is_hasty or waited > max(_LEAST_PATIENCE_SECONDS, _LATE_AT_TIMES * self._usual)
         if is_late:
             self._usual, self.repeats = waited, self.repeats + 1
