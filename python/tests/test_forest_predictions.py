@@ -5,6 +5,8 @@ import subprocess
 import sys
 
 import numpy
+import pandas
+import pyarrow
 import pytest
 from fitted_models import classifier, regressor, sales
 from numpy.testing import assert_array_equal
@@ -59,6 +61,29 @@ def test_predictions_follow_a_change_of_the_trees():
     assert_array_equal(model.predict(new), model.to_sklearn().predict(new))
     assert (model.predict(new) != before).any()
     assert (model.fit(new, -new.amount, features=["price"]).predict(new) != before).all()
+
+
+@pytest.mark.parametrize("growth", ["trees", "levels"])
+def test_a_tree_keeps_its_categories_orders_wherever_it_is_put(growth):
+    def fit(model, seed):
+        return model.fit(sales(500, seed), sales(500, seed).amount, features=["price", "shop"])
+
+    model, new = fit(RandomForestRegressor(2, growth=growth, warm_start=True, random_state=0), 0), sales(100, 5)
+    leaves = fit(model.set_params(n_estimators=5), 1).apply(new)
+    model.estimators_ = model.estimators_[:0:-1]
+    assert_array_equal(pickle.loads(pickle.dumps(model)).apply(new), leaves[:, :0:-1])
+    assert_array_equal(model.to_sklearn().predict(new), model.predict(new))
+    other = fit(RandomForestRegressor(4, growth=growth), 2).estimators_
+    for trees in other, [*model.estimators_, *pickle.loads(pickle.dumps(other))]:
+        model.estimators_ = trees
+        with pytest.raises(ValueError, match="trees of another forest"):
+            model.predict(new)
+
+
+def test_the_gaps_of_an_arrow_dictionary_are_gaps():
+    frame, y = pandas.DataFrame({"x": pandas.Categorical([0.5, 1.5, None] * 30)}), [0, 1, 2] * 30
+    for fitted, given in (frame, pyarrow.table(frame)), (pyarrow.table(frame), frame):
+        assert RandomForestClassifier(3, random_state=0).fit(fitted, y).predict(given).tolist() == y
 
 
 def test_lazy_trees_stay_unmade():

@@ -93,8 +93,9 @@ def test_each_batch_keeps_its_own_orders(tmp_path):
     first, second, new = classifier(), copy.copy(classifier(1)), sales(300, 5)
     (ranks,) = second._batches[0].categories.values()
     second._batches = [Batch(8, {1: Ranks({value: 30 - rank for value, rank in ranks.by_value.items()}, 0)})]
+    second._take(copy.deepcopy(second.estimators_), second._batches)
     both = copy.copy(first)
-    both.estimators_, both._batches = first.estimators_ + second.estimators_, first._batches + second._batches
+    both._take(copy.deepcopy(first.estimators_ + second.estimators_), first._batches + second._batches)
     both.save(tmp_path / "model")
     new.to_parquet(tmp_path / "new")
     load(tmp_path / "model").predict_to(tmp_path / "new", tmp_path / "out")

@@ -125,7 +125,7 @@ class _Forest(ScoredOutOfBag, Serving):
         if self._batches[0].categories:
             from ._pipeline import pipeline_of
 
-            return pipeline_of(forest, self.feature_names_in_.tolist(), self._batches_of(len(forest)))
+            return pipeline_of(forest, self.feature_names_in_.tolist(), self._present_batches())
         if hasattr(self, "feature_names_in_"):
             forest.feature_names_in_ = self.feature_names_in_
         return forest
@@ -201,8 +201,7 @@ class _Forest(ScoredOutOfBag, Serving):
             trees = training.grow(
                 recipe, growth, getattr(self, "feature_names_in_", range(width)), bool(self.oob_score)
             )
-            self.estimators_ = earlier.joined(trees, own_classes, classes)
-            self._batches = earlier.batches_with(Batch(len(seeds), categories))
+            self._take(earlier.joined(trees, own_classes, classes), earlier.batches_with(Batch(len(seeds), categories)))
             if classes is not None:
                 self.classes_, self.n_classes_ = classes, len(classes)
             sampling = training.sampling(own_classes)

@@ -107,5 +107,7 @@ def _texts_of(column: Any, name: str) -> Texts:
     arrow = _as_arrow(column)
     kind = None if arrow is None else getattr(arrow.type, "value_type", arrow.type)
     if kind is None or not (is_text(kind) or pyarrow.types.is_integer(kind)):
+        if isinstance(column, pyarrow.ChunkedArray):  # NumPy would get a value for each of a dictionary's gaps.
+            column = column.cast(kind).to_pylist()
         arrow = pyarrow.array(numpy.asarray(column, object).astype(str))
     return Texts.of(*Cells(pyarrow.table({name: arrow}), "", None, "X").texts(name))

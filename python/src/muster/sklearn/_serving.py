@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import hashlib
 import inspect
 import os
 import weakref
 from collections.abc import Sequence
 from functools import partial
+from itertools import groupby
 from numbers import Integral
 from typing import Any, Callable
 
@@ -128,22 +130,31 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         known, forest = _forests.get(self, (None, None))
         names = getattr(self, "feature_names_in_", None)
         features, classes = None if names is None else names.tolist(), getattr(self, "classes_", None)
-        outline = Outline(self.n_features_in_, features, classes, self._batches_of(len(trees)))
+        outline = Outline(self.n_features_in_, features, classes, self._present_batches())
         if forest is None or known != trees:
             forest = Forest(outline, lambda number: _trees.as_plain(trees[number]))
             _forests[self] = trees, forest
         forest.outline = outline
         return forest
 
-    def _batches_of(self, tree_count: int) -> list[Batch]:
-        first, *others = batches = self._batches
-        if not tree_count:
+    def _take(self, trees: Sequence[Any], batches: list[Batch]) -> None:
+        """Marks each tree with its categories' orders, since a user may rearrange `estimators_`."""
+        self._batches = batches
+        if batches[0].categories:
+            marks = [hashlib.sha256(repr(batch.categories).encode()).hexdigest() for batch in batches]
+            self._orders = {mark: batch.categories for mark, batch in zip(marks, batches)}
+            trees = _trees.marked(trees, [mark for mark, own in zip(marks, batches) for _ in range(own.tree_count)])
+        self.estimators_ = trees
+
+    def _present_batches(self) -> list[Batch]:
+        if not len(self.estimators_):
             raise ValueError("estimators_ has no trees")
-        if not others or not first.categories:
-            return [first._replace(tree_count=tree_count)]
-        if tree_count != sum(batch.tree_count for batch in batches):
-            raise ValueError("estimators_ has been changed, so it is unknown which order of categories a tree follows")
-        return batches
+        if not self._batches[0].categories:
+            return [Batch(len(self.estimators_), {})]
+        marks = _trees.marks_of(self.estimators_)
+        if not self._orders.keys() >= set(marks):
+            raise ValueError("estimators_ has trees of another forest, which orders its categories otherwise")
+        return [Batch(len(list(own)), self._orders[mark]) for mark, own in groupby(marks)]
 
     def _own_run(self) -> Run | None:
         if not isinstance(self.run, (Run, type(None))):
@@ -166,13 +177,13 @@ def loaded(url: str | os.PathLike[str], run: Run | None, classes: Sequence[Any])
     model = kind(**{name: _from_json(value) for name, value in own["parameters"].items()}, run=run)
     model._own_run()
     vars(model).update({name: own["attributes"][name] for name in _SAVED if name in own["attributes"]})
-    model.n_features_in_, model._batches = outline.feature_count, list(outline.batches)
+    model.n_features_in_ = outline.feature_count
     if outline.features is not None:
         model.feature_names_in_ = numpy.array(outline.features, object)
     if outline.classes is not None:
         model.classes_, model.n_classes_ = outline.classes, len(outline.classes)
     convert = partial(_trees.from_plain, model._unfitted(), outline.feature_count)
-    model.estimators_ = _trees.LazyTrees.of(range(outline.tree_count), lambda k: convert(saved.tree(k)))
+    model._take(_trees.LazyTrees.of(range(outline.tree_count), lambda k: convert(saved.tree(k))), list(outline.batches))
     return model
 
 

@@ -105,6 +105,7 @@ class _Unmade(Sequence[Any]):
 
     def __init__(self, grown: Sequence[Any], convert: Callable[[Any], Any]) -> None:
         self._grown, self._convert = grown, convert
+        self.marks: list[str] = []
 
     def __len__(self) -> int:
         return len(self._grown)
@@ -165,6 +166,27 @@ def joined(parts: Sequence[tuple[Sequence[Any], Array | None]], classes: Array |
 def _tree_at(classes: Array | None, place: tuple[Sequence[Any], Array | None, int]) -> Any:
     own, known, number = place
     return own[number] if classes is None else with_classes(own[number], known, classes)
+
+
+def marked(trees: Sequence[Any], marks: list[str]) -> Sequence[Any]:
+    """Lazy trees get their marks when they are made."""
+    own = snapshot(trees)
+
+    def tree_at(number: int) -> Any:
+        tree = own[number]
+        tree._orders = marks[number]
+        return tree
+
+    if not isinstance(own, _Unmade):
+        return list(map(tree_at, range(len(own))))
+    lazy = LazyTrees.of(range(len(own)), tree_at)
+    lazy._unmade.marks = marks
+    return lazy
+
+
+def marks_of(trees: Sequence[Any]) -> list[str]:
+    own = snapshot(trees)
+    return getattr(own, "marks", None) or [getattr(tree, "_orders", "") for tree in own]
 
 
 def as_plain(tree: Any) -> PlainTree:

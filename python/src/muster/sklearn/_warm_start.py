@@ -22,7 +22,7 @@ class Earlier:
         is_warm = model.warm_start and len(getattr(model, "estimators_", ())) > 0
         self._fitted = dict(vars(model)) if is_warm else {}
         self.trees: Sequence[Any] = _trees.snapshot(model.estimators_) if is_warm else []
-        self._batches: list[Batch] = model._batches_of(len(self.trees)) if is_warm else []
+        self._batches: list[Batch] = model._present_batches() if is_warm else []
         self.classes: Array | None = self._fitted.get("classes_")
         self.names: Array | None = self._fitted.get("feature_names_in_")
         if model.n_estimators < len(self.trees):
