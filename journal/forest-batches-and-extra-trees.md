@@ -65,9 +65,13 @@ Adding up each fit's votes would have been simpler, but fails if the first fit w
 The driver used to gather all predictions to compute one number. Workers now add up the errors as exact fractions, so the score still does not depend on the cuts. The predictions stay in storage until they are used, or lie in a mapped file.
 A mapped file alone would have been one mechanism, but a billion rows would then pass 16 GB through the driver for an attribute that few read.
 
+At first each task took all the trees, so that its time had no bound. On workers that live 20 s, a fit of 200 trees on two million rows failed after its last tree.
+Cutting the rows finer would not do, since reading a large model can outlast a life by itself. So the trees go through in stages, which hand their sums on. The sums are added in the same order, so no bit changes.
+
 ## Sparse matrices
 
 Whole trees give the matrix to scikit-learn. Levels fill in 16 million cells at a time, and then go on as for any table. A row's hash is a sum to which a zero adds nothing, so both forms get the same draws without being filled in.
+Whole trees can still differ from those of the dense form, since scikit-learn's sparse splitter breaks ties otherwise.
 Sparse bins would need a third loop, and were not built.
 
 ## Files that are read three times

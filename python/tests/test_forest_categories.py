@@ -368,3 +368,18 @@ def test_the_pipeline_takes_bytes_beyond_ascii(frame):
     X = frame({"drink": ["café ".encode(), b"tea", None, "кофе".encode()] * 10})
     model = RandomForestRegressor(1, bootstrap=False).fit(X, [0, 3, 1, 2] * 10)
     assert pickle.loads(pickle.dumps(model.to_sklearn())).predict(X[:4]).tolist() == [0, 3, 1, 2]
+
+
+def test_intervals_in_an_arrow_table_are_those_of_pandas():
+    X = pandas.DataFrame({"age": pandas.cut([5, 25, 45, numpy.nan] * 10, [0, 18.5, 40, 99])})
+    model = RandomForestRegressor(1, bootstrap=False).fit(X, [0, 3, 1, 2] * 10)
+    assert model.predict(pyarrow.table(X))[:4].tolist() == [0, 3, 1, 2]
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_a_category_that_is_spelt_otherwise_throughout_gives_a_warning():
+    X = pandas.DataFrame({"shop": list("abcde") * 20, "id": list(map(str, range(100)))})
+    model = RandomForestRegressor(1, bootstrap=False).fit(X, [0, 3, 1, 2, 4] * 20)
+    model.predict(X.assign(id="new" + X.id, shop=["a", *X.shop.str.upper()[1:]]))
+    with pytest.raises(UserWarning, match="none of the 5 values of 'shop', such as 'A'"):
+        model.predict(X.assign(shop=[None, *X.shop.str.upper()[1:]][::-1]).sort_values("shop"))

@@ -111,6 +111,23 @@ def test_a_worker_reports_no_error_once_it_is_dismissed(run, name):
         assert (night.executor.submit(shifts.work, summons, 0, 0).exception() is None) == (name == "dismissed")
 
 
+@pytest.mark.parametrize(("bound", "most"), [("_MOST_DESCENTS", 300_000), ("_MOST_TREE_BYTES", 1 << 20)])
+def test_no_task_out_of_bag_takes_all_of_a_large_forests_trees(run, lake, expected, monkeypatch, bound, most):
+    """It might not end within a worker's life."""
+    monkeypatch.setattr(out_of_bag, bound, most)
+    trees = counted(monkeypatch, out_of_bag, "_trees_in", lambda _desk, forest, _rows: len(forest.trees))
+    with on_threads(workers=2) as night:
+        assert fitted(lake, night) == expected
+    assert 1 < max(trees) <= 20
+
+
+def test_a_fit_on_a_run_that_has_ended_names_the_cure(run, lake):
+    with on_threads(name="yesterday") as night:
+        pass
+    with pytest.raises(RuntimeError, match=r"the run 'yesterday' has ended.*set_params\(run="):
+        fitted(lake, night)
+
+
 def test_small_files_share_a_task_and_a_large_one_is_cut(run, lake, monkeypatch):
     sizes, bin_rows = [], front.Front.parts
 

@@ -1,4 +1,4 @@
-"""A sparse matrix gives the model of its dense form, without being made dense all at once."""
+"""A sparse matrix is learnt as its dense form is, without being made dense all at once."""
 
 import tracemalloc
 import uuid

@@ -84,11 +84,12 @@ def test_each_batch_keeps_its_own_edges_and_orders_through_saves_and_pipelines(t
     assert (model.apply(new) == model.to_sklearn()[-1].apply(model.to_sklearn()[0].transform(new))).all()
 
 
-def test_it_may_add_one_tree_hundreds_of_times():
+@pytest.mark.parametrize("X", [[[0]], pandas.DataFrame({"shop": ["a"]})])
+def test_it_may_add_one_tree_hundreds_of_times(X):
     model = RandomForestRegressor(warm_start=True, bootstrap=False)
     for trees in range(1, 601):
-        model.set_params(n_estimators=trees).fit([[0]], [trees])
-    assert model.predict([[0]]).tolist() == [300.5]
+        model.set_params(n_estimators=trees).fit(X, [trees])
+    assert model.predict(X).tolist() == [300.5]
 
 
 def test_a_later_table_may_lack_a_class_or_bring_one(growth):

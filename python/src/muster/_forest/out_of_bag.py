@@ -5,7 +5,7 @@ from __future__ import annotations
 import hashlib
 import math
 import tempfile
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from fractions import Fraction
 from functools import partial
 from typing import Any, Callable, NamedTuple
@@ -22,6 +22,8 @@ from .table import Tree, leaves_of
 
 #: A worker's memory over what one task's rows take.
 _TASKS_TO_MEMORY = 8
+#: Of one task: its rows times its trees, and what those trees unpack to. Either takes some seconds.
+_MOST_DESCENTS, _MOST_TREE_BYTES = 1 << 26, 1 << 28
 #: More predictions than this stay out of the driver's memory.
 MOST_HELD_BYTES = 64 << 20
 #: A row with no weight may have any target.
@@ -43,6 +45,8 @@ class Forest(NamedTuple):
     trees: Sequence[Parcel]
     #: What a tree predicts that has drawn no row.
     mean: Array
+    #: Of one of the trees.
+    nodes: int
 
 
 class Votes(NamedTuple):
@@ -52,21 +56,32 @@ class Votes(NamedTuple):
     predictions: Array
     targets: Array
 
-    @staticmethod
-    def of(trees: Iterable[tuple[int, Callable[[Array], Array]]], width: int, lots: Lots, targets: Array) -> Votes:
-        """A tree is a seed, and a function of rows' numbers."""
-        totals, votes = numpy.zeros((len(targets), width)), numpy.zeros((len(targets), 1))
-        for seed, predict in trees:
-            left_out = numpy.flatnonzero(lots.draws(seed) == 0)
-            totals[left_out] += predict(left_out)
-            votes[left_out] += 1
-        return Votes(totals / numpy.where(votes, votes, numpy.nan), targets)
-
     def pairs(self) -> tuple[Array, Array]:
         """The targets and the guesses of the rows that have any votes."""
         known = ~numpy.isnan(self.predictions[:, 0])
         guesses = self.predictions[:, 0] if self.targets.dtype.kind == "f" else self.predictions.argmax(1)
         return self.targets[known], guesses[known]
+
+
+class Poll(NamedTuple):
+    """For each of some rows: the sum of the predictions so far, and how many there were."""
+
+    totals: Array
+    counts: Array
+
+    @staticmethod
+    def empty(row_count: int, width: int) -> Poll:
+        return Poll(numpy.zeros((row_count, width)), numpy.zeros((row_count, 1), numpy.int32))
+
+    def add(self, trees: Iterable[tuple[int, Callable[[Array], Array]]], lots: Lots) -> None:
+        """A tree is a seed, and a function of rows' numbers."""
+        for seed, predict in trees:
+            left_out = numpy.flatnonzero(lots.draws(seed) == 0)
+            self.totals[left_out] += predict(left_out)
+            self.counts[left_out] += 1
+
+    def votes(self, targets: Array) -> Votes:
+        return Votes(self.totals / numpy.where(self.counts, self.counts, numpy.nan), targets)
 
 
 class Sums(NamedTuple):
@@ -128,32 +143,54 @@ class OutOfBag(NamedTuple):
         return [numpy.concatenate(own) for own in zip(*(fetch().pairs() for fetch in self.slices))]
 
 
-def shelved(staff: Staff, trees: Iterable[EarlierTree]) -> tuple[list[Parcel], str]:
-    """And their digest."""
-    parcels, digest = [], hashlib.sha256()
+def shelved(staff: Staff, trees: Iterable[EarlierTree]) -> tuple[list[Parcel], str, int]:
+    """And their digest, and the nodes of the largest."""
+    parcels, digest, nodes = [], hashlib.sha256(), 0
     for tree in trees:
+        nodes = max(nodes, len(tree.splits))
         parcels.append(staff.shelf.put(tree, apart=True))
         digest.update(b"".join([str(tree.seed).encode(), tree.splits.tobytes(), tree.predictions.tobytes()]))
-    return parcels, digest.hexdigest()[:16]
+    return parcels, digest.hexdigest()[:16], nodes
 
 
 def score_in_parts(
     staff: Staff, key: str, forest: Forest, parts: Sequence[Part], origin: float
 ) -> tuple[Sums, Sequence[Parcel]]:
-    """The votes stay on the shelf. Each task reads all the trees, so there are as few as keep the workers busy."""
-    size = sum(part.row_count for part in parts) * (forest.binning.row_bytes + 24 * len(forest.mean) + 64)
+    """The votes stay on the shelf. Each slice of rows reads all the trees, so they are as few as keep workers busy.
+
+    A task must end within a worker's life. So it takes some of the trees, and leaves a poll for the next stage's.
+    """
+    rows = sum(part.row_count for part in parts)
+    size = rows * (forest.binning.row_bytes + 32 * len(forest.mean) + 64)
     count = min(len(parts), max(staff.size, math.ceil(size * _TASKS_TO_MEMORY / staff.memory)))
     groups = [parts[own] for own in even_slices(len(parts), count)]
-    stage = Stage(f"out-of-bag-{key}-{len(parts)}-{count}", _score, (forest, origin), groups, duplicates=True)
-    sums, votes = zip(*staff.results(stage))
+    tree_bytes = forest.nodes * 16 * (1 + forest.binning.rule.channels)
+    tasks_of_a_tree = max(rows / count / _MOST_DESCENTS, tree_bytes / _MOST_TREE_BYTES)
+    stages = max(1, math.ceil(len(forest.trees) * min(1, tasks_of_a_tree)))
+    found: list[Any] = [None] * count
+    for number, trees in enumerate(even_slices(len(forest.trees), stages), 1):
+        terms = forest._replace(trees=forest.trees[trees]), origin if number == stages else None
+        name = f"out-of-bag-{key}-{len(parts)}-{count}-{number}-of-{stages}"
+        found = list(staff.results(Stage(name, _score, terms, list(zip(groups, found)), duplicates=True)))
+    sums, votes = zip(*found)
     totals: Any = map(sum, zip(*sums))
     return Sums(*totals), votes
 
 
-def _score(desk: Desk, terms: tuple[Forest, float], parts: Sequence[Part]) -> tuple[Sums, Parcel]:
+def _score(desk: Desk, terms: tuple[Forest, float | None], item: tuple[Sequence[Part], Parcel]) -> Any:
+    """Gives a parcel of its poll. The last stage has an origin, and gives the sums and a parcel of the votes."""
     desk.clear()
-    (forest, origin), rows = terms, Binned.together(list(desk.shelf.get_all([part.binned for part in parts])))
+    (forest, origin), (parts, earlier) = terms, item
+    rows = Binned.together(list(desk.shelf.get_all([part.binned for part in parts])))
+    poll = Poll.empty(len(rows.bins), len(forest.mean)) if earlier is None else desk.shelf.get(earlier)
+    poll.add(_trees_in(desk, forest, rows), rows.lots)
+    if origin is None:
+        return desk.shelf.put(poll, apart=True)
+    votes = poll.votes(numpy.concatenate(list(desk.shelf.get_all([part.targets for part in parts]))))
+    return Sums.of(votes, origin), desk.shelf.put(votes, apart=True)
 
+
+def _trees_in(desk: Desk, forest: Forest, rows: Binned) -> Iterator[tuple[int, Callable[[Array], Array]]]:
     def predict(tree: Tree | EarlierTree, numbers: Array) -> Array:
         if isinstance(tree, EarlierTree):
             predictions: Array = tree.predictions[leaves_of(tree.splits, forest.binning, rows.bins, numbers)]
@@ -162,10 +199,7 @@ def _score(desk: Desk, terms: tuple[Forest, float], parts: Sequence[Part]) -> tu
             return forest.mean
         return pruned(tree, forest.binning).predict(forest.binning, rows.bins, numbers)
 
-    trees = ((tree.seed, partial(predict, tree)) for tree in desk.shelf.get_all(forest.trees))
-    targets = numpy.concatenate(list(desk.shelf.get_all([part.targets for part in parts])))
-    votes = Votes.of(trees, len(forest.mean), rows.lots, targets)
-    return Sums.of(votes, origin), desk.shelf.put(votes, apart=True)
+    return ((tree.seed, partial(predict, tree)) for tree in desk.shelf.get_all(forest.trees))
 
 
 def _exact_sum(values: Array) -> Fraction:

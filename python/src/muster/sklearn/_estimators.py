@@ -7,6 +7,7 @@ import logging
 import math
 import warnings
 from collections.abc import Sequence
+from concurrent.futures import BrokenExecutor
 from numbers import Integral
 from typing import Any, ClassVar
 
@@ -159,6 +160,11 @@ class _Forest(ScoredOutOfBag, Serving):
             raise ValueError(f"growth must be 'auto', 'trees' or 'levels', not {self.growth!r}")
         if not isinstance(self.run, (Run, type(None))):
             raise TypeError(f"run must be a muster.Run or None, not {self.run!r}")
+        if self.run is not None and self.run._is_left:
+            raise BrokenExecutor(
+                f"the run {self.run.namespace.name!r} has ended: give the model an open one with"
+                " set_params(run=...), or None to train in this process"
+            )
         if self.oob_score and not self.bootstrap:
             raise ValueError("an out-of-bag score needs bootstrap=True")
         if self.max_samples is not None and not self.bootstrap:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -11,12 +12,16 @@ import pyarrow
 from sklearn.utils import check_array
 
 from .._categories.ranks import Ranks
-from .._categories.texts import Texts
+from .._categories.texts import GAPS, Texts
 from .._forest.rows import Array
+from .._lake.arrays import as_array, taken
 from .._lake.cells import Cells, is_text, kind_of
 from .._lake.choice import Choice, log_features
 from .._lake.indexes import are_row_numbers, is_index, may_be_index, warn_of_row_numbers
 from .._lake.table import listed
+
+#: So many rows seldom have only values that are really new.
+_FEWEST_ROWS_TO_WARN = 100
 
 
 class Features(NamedTuple):
@@ -51,8 +56,25 @@ def for_predicting(X: Any, names: Sequence[str], features: Sequence[str], catego
     _require(names, features)
     matrix = _matrix_of(X, features, set(categories))
     for feature, ranks in categories.items():
-        matrix[:, feature] = ranks.of_rows(_texts_of(X[features[feature]], features[feature]))
+        texts = _texts_of(X[features[feature]], features[feature])
+        matrix[:, feature] = ranks.of_rows(texts)
+        if len(matrix) >= _FEWEST_ROWS_TO_WARN:
+            _warn_if_none_is_known(texts, ranks, features[feature])
     return matrix
+
+
+def _warn_if_none_is_known(texts: Texts, ranks: Ranks, name: str) -> None:
+    """A column of ids is all new too, but all its values have one rank."""
+    values = taken(texts.values, numpy.flatnonzero(numpy.bincount(texts.which)))
+    if any(value.as_py() in ranks.by_value and value.as_py() not in GAPS for value in values):
+        return
+    new = [value for value in values.to_pylist() if value not in GAPS]
+    if len(new) > 1 and any(rank != ranks.of_others for value, rank in ranks.by_value.items() if value not in GAPS):
+        warnings.warn(
+            f"the model has seen none of the {len(new)} values of {name!r}, such as {min(new)!r}: they may be spelt"
+            " otherwise than in training",
+            stacklevel=2,
+        )
 
 
 def _require(names: Sequence[str], features: Sequence[str]) -> None:
@@ -102,12 +124,21 @@ def _kind_of(column: Any) -> str:
     return kind_of(pyarrow.field("", arrow.type))
 
 
+def _decoded(column: Any, kind: Any) -> Any:
+    """pandas's own types, such as the intervals of `cut`, become its objects again."""
+    if getattr(kind, "extension_name", "").startswith("pandas.") and pyarrow.types.is_dictionary(column.type):
+        whole = column.combine_chunks()
+        values = numpy.asarray(pyarrow.chunked_array([whole.dictionary]).to_pandas(), object)
+        return numpy.append(values, [None])[as_array(whole.indices.cast(pyarrow.int32()), numpy.int32, -1)]
+    return column.cast(kind).to_pylist()
+
+
 def _texts_of(column: Any, name: str) -> Texts:
     """Any value but a text or a whole number is spelt as a plain pipeline would spell it."""
     arrow = _as_arrow(column)
     kind = None if arrow is None else getattr(arrow.type, "value_type", arrow.type)
     if kind is None or not (is_text(kind) or pyarrow.types.is_integer(kind)):
         if isinstance(column, pyarrow.ChunkedArray):  # NumPy would get a value for each of a dictionary's gaps.
-            column = column.cast(kind).to_pylist()
+            column = _decoded(column, kind)
         arrow = pyarrow.array(numpy.asarray(column, object).astype(str))
     return Texts.of(*Cells(pyarrow.table({name: arrow}), "", None, "X").texts(name))

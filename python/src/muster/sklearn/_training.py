@@ -21,7 +21,7 @@ from .._forest.edges import Edges
 from .._forest.front import Front, key_of
 from .._forest.harvest import BYTES_OF_A_LEAF, Harvest, most_leaves, warn_if_absurd
 from .._forest.job import Job
-from .._forest.out_of_bag import Forest, OutOfBag, Sums, Votes, score_in_parts, shelved
+from .._forest.out_of_bag import Forest, OutOfBag, Poll, Sums, score_in_parts, shelved
 from .._forest.recipe import Recipe
 from .._forest.rows import THREADS, Array, Lots, Rows, dense, joined
 from .._forest.shelf import FolderShelf, Parcel, Shelf
@@ -146,11 +146,12 @@ class Training(ExitStack):
             assert self._held is not None
             features, lots = self._held.features, Lots.of(self._held, self._recipe)
             predicting = ((own.random_state, partial(_trees.predict, own, features)) for own in chain(earlier, trees))
-            votes = Votes.of(predicting, shape[1], lots, self._held.targets)
+            (poll := Poll.empty(*shape)).add(predicting, lots)
+            votes = poll.votes(self._held.targets)
             return OutOfBag(Sums.of(votes, origin), *shape, [lambda: votes])
         staff, forest = self._staff, self._forest
-        parcels, digest = shelved(staff, map(partial(_trees.on_bins, forest.binning), earlier))
-        forest = forest._replace(trees=[*parcels, *forest.trees])
+        parcels, digest, nodes = shelved(staff, map(partial(_trees.on_bins, forest.binning), earlier))
+        forest = forest._replace(trees=[*parcels, *forest.trees], nodes=max(nodes, forest.nodes))
         sums, parcels_of_votes = score_in_parts(staff, f"{self._front.digest}-{digest}", forest, self._parts, origin)
         found = OutOfBag(sums, *shape, [partial(staff.shelf.get, parcel) for parcel in parcels_of_votes])
         if found.is_large and self._harvest.can_leave:
@@ -218,7 +219,7 @@ class Training(ExitStack):
         _log.debug("binned")
         self._harvest = harvest = Harvest(self._staff.shelf)
         grown = self._with_progress(map(harvest.take, self._grown(binning) if recipe.seeds else ()))
-        self._forest = Forest(binning, harvest.parcels, mean)
+        self._forest = Forest(binning, harvest.parcels, mean, len(grown[0]().splits) if grown else 0)
         self.push(lambda kind, _error, _trace: harvest.save_from_clearing() if kind is None else None)
         convert = partial(_trees.from_bins, recipe, binning, features, mean)
         return _trees.LazyTrees.of(grown, lambda load: convert(load()))

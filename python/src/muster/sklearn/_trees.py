@@ -111,10 +111,13 @@ class _Unmade(Sequence[Any]):
         return len(self._grown)
 
     def __getitem__(self, number: Any) -> Any:
-        return self._convert(self._grown[number])
+        tree = self._convert(self._grown[number])
+        if self.marks:
+            tree._orders = self.marks[number]
+        return tree
 
     def __iter__(self) -> Iterator[Any]:
-        return map(self._convert, self._grown)
+        return map(self.__getitem__, range(len(self)))
 
 
 class LazyTrees(UserList[Any]):
@@ -171,17 +174,9 @@ def _tree_at(classes: Array | None, place: tuple[Sequence[Any], Array | None, in
 def marked(trees: Sequence[Any], marks: list[str]) -> Sequence[Any]:
     """Lazy trees get their marks when they are made."""
     own = snapshot(trees)
-
-    def tree_at(number: int) -> Any:
-        tree = own[number]
-        tree._orders = marks[number]
-        return tree
-
-    if not isinstance(own, _Unmade):
-        return list(map(tree_at, range(len(own))))
-    lazy = LazyTrees.of(range(len(own)), tree_at)
+    lazy = LazyTrees.of(own._grown, own._convert) if isinstance(own, _Unmade) else LazyTrees.of(own, lambda tree: tree)
     lazy._unmade.marks = marks
-    return lazy
+    return lazy if isinstance(own, _Unmade) else list(lazy._unmade)
 
 
 def marks_of(trees: Sequence[Any]) -> list[str]:
