@@ -383,3 +383,21 @@ def test_a_category_that_is_spelt_otherwise_throughout_gives_a_warning():
     model.predict(X.assign(id="new" + X.id, shop=["a", *X.shop.str.upper()[1:]]))
     with pytest.raises(UserWarning, match="none of the 5 values of 'shop', such as 'A'"):
         model.predict(X.assign(shop=[None, *X.shop.str.upper()[1:]][::-1]).sort_values("shop"))
+
+
+@pytest.mark.parametrize("gaps", [[], [numpy.nan]])
+def test_a_gap_does_not_change_which_interval_another_row_is_in(gaps):
+    """Beside a gap, pandas turns (0, 18] into (0.0, 18.0]."""
+    old, new = (
+        pandas.DataFrame({"age": pandas.cut([5, 25, 45] * 9 + own, [0, 18, 40, 99])})
+        for own in (gaps, [numpy.nan][len(gaps) :])
+    )
+    model = RandomForestRegressor(1, bootstrap=False).fit(old, [0, 3, 1] * 9 + [2] * len(gaps))
+    for predicting, rows in (model, new), (model, pyarrow.table(new)), (model.to_sklearn(), new):
+        assert predicting.predict(rows)[:3].tolist() == [0, 3, 1]
+
+
+def test_a_category_of_days_is_known_in_a_csv_file(tmp_path):
+    X = pandas.DataFrame({"day": pandas.to_datetime([1, 2, 3] * 9, unit="D").astype("category")})
+    X.assign(y=(y := [0, 3, 1] * 9)).to_csv(tmp_path / "0.csv", index=False)
+    assert RandomForestRegressor(1, bootstrap=False).fit(X, y).score(tmp_path, "y") == 1

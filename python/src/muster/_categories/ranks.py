@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from itertools import repeat
 from typing import Any, NamedTuple
 
@@ -15,6 +16,7 @@ from .texts import GAPS, Texts
 #: Values in a CSV file that pandas reads as gaps, and gaps in one that other readers take for values.
 _READ_AS_GAPS = "NA", "N/A", "n/a", "NULL", "null", "NaN"
 _GAPS_IN_CSV = "", "\\N", "#N/A", "#NA", "#NULL!", "#DIV/0!", "#VALUE!", "#REF!", "#NUM!", "#NAME?"
+_INTERVAL, _DAY = r"[(\[]-?\d+(\.0)?, -?\d+(\.0)?[)\]]", r"\d{4}-\d\d-\d\d 00:00:00"
 
 
 class Ranks(NamedTuple):
@@ -30,6 +32,11 @@ class Ranks(NamedTuple):
             number = int(whole.removesuffix(".0"))
             for spelling in str(number), f"{number}.0", str(float(number)):
                 by_value.setdefault(spelling, by_value[whole])
+        # pandas spells the ends of a whole interval likewise, and writes a day to a CSV file without its midnight.
+        for value in _listed(values.filter(pyarrow.compute.match_substring_regex(values, f"^({_INTERVAL}|{_DAY})$"))):
+            plain = re.sub(r"\.0\b| 00:00:00$", "", value)
+            for spelling in plain, re.sub(r"(?<=\d)(?=[,)\]])", ".0", plain):
+                by_value.setdefault(spelling, by_value[value])
         of_gaps = next((by_value[text] for text in (GAPS[0], *_READ_AS_GAPS) if text in by_value), of_others)
         by_value = {**dict.fromkeys(_GAPS_IN_CSV, of_gaps), **by_value, **dict.fromkeys(GAPS, of_gaps)}
         return Ranks(by_value, of_others)
