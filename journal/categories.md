@@ -88,6 +88,9 @@ An unseen id thus meets trees that were grown on most of the table, and a known 
 | Oversampled, with ids. It is 0.856 with no copies | | | 0.843 | 0.851 |
 | Every row three times, with ids | | | 0.837 | 0.842 |
 
+The price is that the ids of a table that was loaded twice get some importance, and a regression of depth 6 scored 0.27 against 0.31. Copies are not looked for if every category has only common values,
+since a table of fares by origin and destination lost 0.11 to that. My first form of this exception overlooked the pool, so 200 ids with 100 copies each passed for common values, and leaked again.
+
 The oversampled table now scores 0.83. Looking for copies costs 1.1 µs for a row of 100 features with 20 categories, once. A table without them keeps its folds.
 A coarse table that is simply doubled is not noticed, and scored 0.73 against 0.76. Copies that differ in a column, such as a row number, are not found.
 

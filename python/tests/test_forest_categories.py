@@ -138,6 +138,15 @@ def test_copied_rows_do_not_give_their_labels_away(tmp_path, copied, values):
     assert answers(model.fit(tmp_path, "y"), new) == expected
 
 
+def test_nor_do_many_copies_of_a_few_rows():
+    random = numpy.random.default_rng(0)
+    X = pandas.DataFrame({"id": numpy.arange(20_000).astype(str), "x": random.normal(size=20_000)})
+    y = (X.x + random.normal(size=20_000) > 3.3).to_numpy()
+    rows = numpy.append(numpy.arange(10_000), random.choice(numpy.flatnonzero(y[:10_000]), 10_000))
+    model = RandomForestClassifier(10, max_depth=5, max_features=None, growth="levels", random_state=0)
+    assert roc_auc_score(y[10_000:], model.fit(X.iloc[rows], y[rows]).predict_proba(X[10_000:])[:, 1]) > 0.8
+
+
 def test_oversampling_is_noticed_beside_rows_that_are_equal_by_chance(caplog):
     random = numpy.random.default_rng(0)
     X = pandas.DataFrame(

@@ -414,3 +414,10 @@ def test_a_runs_own_calls_wait_for_a_cluster_that_is_away_until_their_client_is_
             ]
             assert not concurrent.futures.wait(calls, timeout=0.5).done
         assert [call.exception().status for call in calls] == [muster.Status.NOT_SENT] * 2
+
+
+def test_a_run_with_no_cluster_says_how_to_get_one():
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        with pytest.raises(muster.DidNotHappenError, match=r"no cluster answered.*MUSTER_CLUSTER.*refused"):
+            muster.Run("alone", 0, cluster=f"127.0.0.1:{unused.getsockname()[1]}", deadline=1)

@@ -23,6 +23,7 @@ _log = logging.getLogger("muster")
 #: Of a regression's targets that are not zero. So few may be clipped, or one outlier would drown all values' means.
 _OUTLYING_SHARE = 0.001
 _ROWS_HASHED_AT_ONCE = 1 << 14
+_LEAST_SHARE_OF_COMMON_VALUES = 0.99
 
 _Counted = tuple[list[Tally], Optional[Repeats]]
 
@@ -107,7 +108,7 @@ def orders_of(
     kept = vocabularies(tally, classes)
     # A lone category has nothing to lose by a leak, and everything by a mistake here.
     has_company = len(names) > 1 or repeats[0].by_numbers.in_the_table() > 1
-    has_rare_values = not all(are_all_common(len(own.counts), own.counts.sum()) for own in kept)
+    has_rare_values = any(map(_has_rare_values, kept))
     if has_copies := has_company and has_rare_values and repeats[0].are_copies(table.weighted_count):
         _log.info("the table has copied rows, so each category is ordered without a row's own copies")
     for name, own in zip(names.values(), kept):
@@ -127,6 +128,12 @@ def orders_of(
     orders = on_columns(lambda k: Order.of(values[k], sums[k], scale, unweighted.get(k), has_copies), range(len(kept)))
     _log.debug("ordered the categories")
     return Orders(key, dict(zip(names, orders)), has_copies)
+
+
+def _has_rare_values(kept: Tally) -> bool:
+    """A few ids with many copies each look common, but the other ids then fill the pool."""
+    rows = kept.counts.sum()
+    return rows < _LEAST_SHARE_OF_COMMON_VALUES * kept.rows or not are_all_common(len(kept.counts), rows)
 
 
 def _bound_of_usual_targets(table: Summary) -> float:

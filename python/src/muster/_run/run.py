@@ -325,6 +325,9 @@ def _create_or_reopen(client: Client, name: str, ttl: float | None) -> Namespace
     try:
         return client.namespaces.create(name, ttl=ttl)
     except DidNotHappenError as error:
+        if error.status is Status.NOT_SENT:
+            advice = "start one with `muster local start`, or name yours with cluster= or MUSTER_CLUSTER"
+            raise DidNotHappenError(error.status, f"no cluster answered: {advice} ({error.message})") from None
         found = client.namespaces.find(name) if error.status is Status.FAILED else None
         if found is None:
             raise
