@@ -111,7 +111,7 @@ def test_a_worker_reports_no_error_once_it_is_dismissed(run, name):
         assert (night.executor.submit(shifts.work, summons, 0, 0).exception() is None) == (name == "dismissed")
 
 
-@pytest.mark.parametrize(("bound", "most"), [("_MOST_DESCENTS", 300_000), ("_MOST_TREE_BYTES", 1 << 20)])
+@pytest.mark.parametrize(("bound", "most"), [("_MOST_DESCENTS", 150_000), ("_MOST_TREE_BYTES", 1 << 20)])
 def test_no_task_out_of_bag_takes_all_of_a_large_forests_trees(run, lake, expected, monkeypatch, bound, most):
     """It might not end within a worker's life."""
     monkeypatch.setattr(out_of_bag, bound, most)

@@ -22,8 +22,10 @@ from .table import Tree, leaves_of
 
 #: A worker's memory over what one task's rows take.
 _TASKS_TO_MEMORY = 8
-#: Of one task: its rows times its trees, and what those trees unpack to. Either takes some seconds.
-_MOST_DESCENTS, _MOST_TREE_BYTES = 1 << 26, 1 << 28
+#: Of one task: how often its rows go down its trees, and what those unpack to. Either takes some seconds.
+_MOST_DESCENTS, _MOST_TREE_BYTES = 1 << 25, 1 << 28
+#: Finding out whether a tree drew a row takes about so much of a descent.
+_DESCENTS_OF_A_DRAW = 0.1
 #: More predictions than this stay out of the driver's memory.
 MOST_HELD_BYTES = 64 << 20
 #: A row with no weight may have any target.
@@ -165,7 +167,8 @@ def score_in_parts(
     count = min(len(parts), max(staff.size, math.ceil(size * _TASKS_TO_MEMORY / staff.memory)))
     groups = [parts[own] for own in even_slices(len(parts), count)]
     tree_bytes = forest.nodes * 16 * (1 + forest.binning.rule.channels)
-    tasks_of_a_tree = max(rows / count / _MOST_DESCENTS, tree_bytes / _MOST_TREE_BYTES)
+    descents = rows / count * (1 - forest.binning.recipe.drawn_share + _DESCENTS_OF_A_DRAW)
+    tasks_of_a_tree = max(descents / _MOST_DESCENTS, tree_bytes / _MOST_TREE_BYTES)
     stages = max(1, math.ceil(len(forest.trees) * min(1, tasks_of_a_tree)))
     found: list[Any] = [None] * count
     for number, trees in enumerate(even_slices(len(forest.trees), stages), 1):
