@@ -67,6 +67,7 @@ A mapped file alone would have been one mechanism, but a billion rows would then
 
 At first each task took all the trees, so that its time had no bound. On workers that live 20 s, a fit of 200 trees on two million rows failed after its last tree.
 Cutting the rows finer would not do, since reading a large model can outlast a life by itself. So the trees go through in stages, which hand their sums on. The sums are added in the same order, so no bit changes.
+Tasks of 67 million descents still failed that fit on a starved machine. With half as many it ended with no death. The bound is fixed, and does not follow the workers' lives.
 
 ## Sparse matrices
 

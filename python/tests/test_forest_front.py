@@ -121,6 +121,18 @@ def test_no_task_out_of_bag_takes_all_of_a_large_forests_trees(run, lake, expect
     assert 1 < max(trees) <= 20
 
 
+def test_each_stage_out_of_bag_frees_the_one_before_it(run, lake, expected, tmp_path, monkeypatch):
+    monkeypatch.setattr(out_of_bag, "_MOST_DESCENTS", 100_000)
+
+    def polls(*_):
+        return sum(b"Poll" in path.read_bytes()[:100] for path in tmp_path.rglob("*") if path.is_file())
+
+    stages = counted(monkeypatch, out_of_bag, "_trees_in", polls)
+    with on_threads(storage=tmp_path) as night:
+        assert fitted(lake, night) == expected
+    assert stages == {0: 1, 1: 7}
+
+
 def test_a_fit_on_a_run_that_has_ended_names_the_cure(run, lake):
     with on_threads(name="yesterday") as night:
         pass

@@ -12,11 +12,12 @@ from typing import Any, Callable, NamedTuple
 
 import numpy
 
+from .._run.threads import map_on_threads
 from .binning import Binned, Binning
 from .front import Part
 from .pruning import pruned
-from .rows import Array, Lots, even_slices
-from .shelf import Parcel
+from .rows import THREADS, Array, Lots, even_slices
+from .shelf import LostError, Parcel, SharedShelf
 from .staff import Desk, Staff, Stage
 from .table import Tree, leaves_of
 
@@ -77,10 +78,14 @@ class Poll(NamedTuple):
 
     def add(self, trees: Iterable[tuple[int, Callable[[Array], Array]]], lots: Lots) -> None:
         """A tree is a seed, and a function of rows' numbers."""
+        rows = self.totals.view(f"V{8 * self.totals.shape[1]}")  # NumPy indexes whole items far faster than rows.
         for seed, predict in trees:
-            left_out = numpy.flatnonzero(lots.draws(seed) == 0)
-            self.totals[left_out] += predict(left_out)
-            self.counts[left_out] += 1
+            is_left_out = lots.draws(seed) == 0
+            left_out = numpy.flatnonzero(is_left_out)
+            own = self.totals.take(left_out, 0)
+            own += predict(left_out)
+            rows.put(left_out, own.view(rows.dtype))
+            self.counts[:, 0] += is_left_out
 
     def votes(self, targets: Array) -> Votes:
         return Votes(self.totals / numpy.where(self.counts, self.counts, numpy.nan), targets)
@@ -174,7 +179,14 @@ def score_in_parts(
     for number, trees in enumerate(even_slices(len(forest.trees), stages), 1):
         terms = forest._replace(trees=forest.trees[trees]), origin if number == stages else None
         name = f"out-of-bag-{key}-{len(parts)}-{count}-{number}-of-{stages}"
-        found = list(staff.results(Stage(name, _score, terms, list(zip(groups, found)), duplicates=True)))
+        earlier, found = (
+            found,
+            list(staff.results(Stage(name, _score, terms, list(zip(groups, found)), duplicates=True))),
+        )
+        if any(own is None for own in found):
+            raise LostError("the forest's votes out of bag are gone from its working files")
+        if number > 1 and isinstance(staff.shelf, SharedShelf):
+            map_on_threads("muster-forest", THREADS, staff.shelf.delete, earlier)
     sums, votes = zip(*found)
     totals: Any = map(sum, zip(*sums))
     return Sums(*totals), votes
@@ -184,8 +196,12 @@ def _score(desk: Desk, terms: tuple[Forest, float | None], item: tuple[Sequence[
     """Gives a parcel of its poll. The last stage has an origin, and gives the sums and a parcel of the votes."""
     desk.clear()
     (forest, origin), (parts, earlier) = terms, item
+    try:
+        row_count = sum(part.row_count for part in parts)
+        poll = Poll.empty(row_count, len(forest.mean)) if earlier is None else desk.shelf.get(earlier)
+    except LostError:
+        return None  # Another attempt has ended the stage, so this counts for nothing. The driver checks that.
     rows = Binned.together(list(desk.shelf.get_all([part.binned for part in parts])))
-    poll = Poll.empty(len(rows.bins), len(forest.mean)) if earlier is None else desk.shelf.get(earlier)
     poll.add(_trees_in(desk, forest, rows), rows.lots)
     if origin is None:
         return desk.shelf.put(poll, apart=True)

@@ -47,7 +47,7 @@ class Tree(NamedTuple):
 
     def predict(self, binning: Binning, bins: Array, rows: Array) -> Array:
         """For the rows with those numbers."""
-        predictions: Array = binning.describe(self.sums)[1][leaves_of(self.splits, binning, bins, rows)]
+        predictions: Array = binning.describe(self.sums)[1].take(leaves_of(self.splits, binning, bins, rows), 0)
         return predictions
 
 
