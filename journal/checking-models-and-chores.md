@@ -13,7 +13,7 @@ scikit-learn 1.9.1 was the oracle for quality. No fault changed a bit of a model
 | Oversampling went unnoticed beside a few small integers: AUC 0.66. | 0.74 with a continuous column | Equal rows that were no copies disagreed, and outvoted the copies. | Mended: 0.75. |
 | The mending of those two opened a leak. With 200 positives oversampled and a column of ids, AUC was 0.51. | 0.78 without the ids. With 400 positives they did no harm. | 200 ids with 100 copies each looked like common values. | Mended: 0.75. |
 | `score(source)` failed on workers that lived 12 s, though `fit` had succeeded on them. | Passed with long lives | Tasks were cut to take a minute or two. | They are cut smaller now. That case was not run again. |
-| With `oob_score=True` and lives of 20 s, `fit` failed after its last tree. | Passed with no such score, and with long lives | One task took all the trees. | The first mending still failed. Its tasks had 2²⁶ descents, and a descent took 330 to 650 ns. With lives of 60 s it passed, though one worker died at its limit. |
+| With `oob_score=True` and lives of 20 s, `fit` failed after its last tree. | Passed with no such score, and with long lives | One task took all the trees. | The first mending still failed. Its tasks had 2²⁶ descents, and a descent took 330 to 650 ns. With lives of 60 s it passed, though one worker died at its limit. With tasks half as large, 60 trees passed on lives of 20 s and quiet cores. The first case, with 200, was still scoring when it was stopped after 150 s. |
 | By levels, an oversampled table with two continuous features scored AUC 0.77, against 0.79 by whole trees. | Equal without copies, or with eight such features | Copies count as trials below three continuous features, so those pass for codes. | Open when this check ended. |
 
 These smaller things remain:
