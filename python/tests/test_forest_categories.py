@@ -410,3 +410,11 @@ def test_a_category_of_days_is_known_in_a_csv_file(tmp_path):
     X = pandas.DataFrame({"day": pandas.to_datetime([1, 2, 3] * 9, unit="D").astype("category")})
     X.assign(y=(y := [0, 3, 1] * 9)).to_csv(tmp_path / "0.csv", index=False)
     assert RandomForestRegressor(1, bootstrap=False).fit(X, y).score(tmp_path, "y") == 1
+
+
+@pytest.mark.parametrize(("old", "new"), [("f4", "f8"), ("f8", "f4")])
+def test_a_category_of_fractions_is_known_at_either_width(old, new):
+    X, other = (pandas.DataFrame({"dose": numpy.array([0.1, 0.5, 2.7] * 9, kind)}) for kind in (old, new))
+    model = RandomForestRegressor(1, bootstrap=False).fit(X.astype("category"), [0, 3, 1] * 9)
+    for predicting in model, model.to_sklearn():
+        assert predicting.predict(other)[:3].tolist() == [0, 3, 1]

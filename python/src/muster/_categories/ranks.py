@@ -16,6 +16,7 @@ from .texts import GAPS, Texts
 #: Values in a CSV file that pandas reads as gaps, and gaps in one that other readers take for values.
 _READ_AS_GAPS = "NA", "N/A", "n/a", "NULL", "null", "NaN"
 _GAPS_IN_CSV = "", "\\N", "#N/A", "#NA", "#NULL!", "#DIV/0!", "#VALUE!", "#REF!", "#NUM!", "#NAME?"
+_FRACTION = r"^-?[0-9]{1,16}\.[0-9]{1,24}$"
 _INTERVAL, _DAY = r"[(\[]-?\d+(\.0)?, -?\d+(\.0)?[)\]]", r"\d{4}-\d\d-\d\d 00:00:00"
 
 
@@ -37,6 +38,12 @@ class Ranks(NamedTuple):
             plain = re.sub(r"\.0\b| 00:00:00$", "", value)
             for spelling in plain, re.sub(r"(?<=\d)(?=[,)\]])", ".0", plain):
                 by_value.setdefault(spelling, by_value[value])
+        # A fraction of 32 bits has a short spelling, and a long one once it has been widened.
+        for value in _listed(values.filter(pyarrow.compute.match_substring_regex(values, _FRACTION))):
+            narrow = numpy.float32(value)
+            if value in (spellings := (str(narrow), str(float(narrow)))):
+                for spelling in spellings:
+                    by_value.setdefault(spelling, by_value[value])
         of_gaps = next((by_value[text] for text in (GAPS[0], *_READ_AS_GAPS) if text in by_value), of_others)
         by_value = {**dict.fromkeys(_GAPS_IN_CSV, of_gaps), **by_value, **dict.fromkeys(GAPS, of_gaps)}
         return Ranks(by_value, of_others)
