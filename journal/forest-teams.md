@@ -1,5 +1,7 @@
 # Teams and subtrees, for tables that no worker holds
 
+[Chores in queues](forest-chores.md) have since replaced the teams' rounds. Tops, moved rows and subtrees remain.
+
 ## The problem
 
 A table too large for one worker grew every level from histograms, with a call for each worker in each pass. It got slower as workers were added. It could not afford wide columns either,

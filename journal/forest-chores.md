@@ -1,0 +1,83 @@
+# Chores in queues, in place of teams in step
+
+## The problem
+
+On 512 workers, 65% of a large forest's billed time was waiting or idle ([forests on many machines](forests-on-many-machines.md)). A [team](forest-teams.md) went through its rounds
+at its slowest member's pace, trees were dealt beforehand, and a worker either computed or used its link. One machine shows the same: `python/bench/uneven_fleet.py` holds each worker's
+link to 57 MB/s and runs some workers at half speed. With two of twelve slowed, eight workers were idle for the last third of the growing.
+
+## The limit
+
+A drawn row is written once and read once for each tree. With 100 features that is 0.63 × 2 × 102 = 129 bytes for a row and tree, or 2.3 µs at 57 MB/s. All the arithmetic is about 1 µs.
+So the link is the limit, and it must never be idle.
+
+## The design
+
+There are no teams. Several workers hold each share, and each share has a queue of counts and a queue of moves. Packs need no share, and have one queue for all.
+A worker has a thread for each queue. So it computes while its rows travel, and a slow worker only does fewer chores.
+
+A tree's steps are written in order, for a *captain*: a thread of any worker that posts a step's chores, waits for an allreduce to which each chore contributes, and decides.
+Only the captain reads the totals. It notes each outcome in the store, so another carries on without repeating a chore. Chores, batches and seats are held under a queue's leases,
+which end at once when their worker dies. Any chore may run twice, and two captains may have one batch, so no timing decides a bit of the model.
+
+| Choice | The other way | Why |
+|---|---|---|
+| Queues and an allreduce | The store's teams, with two groups in flight | A team's level still needs one named holder for each share. Here any of ten holders will do. |
+| Captains on workers | The driver as the scheduler | It would make a call for each share and level, and nothing would grow while it was dead. |
+| A worker takes the oldest free seat, and the first seats cover the table once | Its call's number names its share | A throttled fleet would leave shares without a holder. Those that have none get visitors. |
+| Rows descend from the root in every count | Remembering each row's node | The next count goes to another holder. A faster loop made up for that. |
+| A child leaves the top when its own rows fit | When its parent's do | It halves the top's nodes. Weights cannot stand for rows, so a weighted table keeps the old rule. |
+
+## What each change gained
+
+The model was the same in every line of a table. "Here" is seven cores of a busy machine, for workers and nodes together, with one run each. Times are of growing alone.
+
+| Change | Where | Before | After |
+|---|---|---|---|
+| Queues in place of teams, with children that leave early | Here: 12 workers, 2 slow, 2.2 million rows, 36 trees | 53 s | 28 s |
+| The same, with the next line's loop | 512 workers on 128 machines | 153 s | 79 s |
+| Rows go down a top in tiles, by partition | CPU for a row and tree: counting; moving | 820; 190 ns | about 450; 110 ns |
+| Huffman codes for moved rows | Bytes of a row: the night's table; uniform features | 102; 102 | 88; 94 |
+| The same | CPU for a moved row | | 250 to 390 ns more |
+| A worker leaves packs to others while its share's moves are behind | Here: 8 workers, 1 slow, 20 MB/s, one holder of each share | 94 s | 70 s |
+| An idle worker takes on a share that is far behind | The same, where the links allow 42 s | 70 s | 58 s |
+
+**The first version kept its trees in step.** It had 64 lines, each of which grew a top, moved its rows, and began the next. I expected them to drift apart. On 512 workers they never did:
+all counted for 15 s with idle links, all moved, and all counted again. While they counted, the nodes' own links were full, and a count spent 123 ms in calls for 84 ms of arithmetic.
+The last 15 s waited for single chores, since a step's longest move took 9 s and its median one 2.
+
+So a batch now passes through two queues. A few tops grow at a time, as far ahead as they like, since they take no storage. A bounded number of batches move.
+A worker has two threads that count. Subtrees are larger, which saves about a third of the histograms. Near the end, a step's last chores are posted again.
+And the driver fetches four trees at once, as it had needed 25 s for those that it keeps. These went in together, and were not timed one by one.
+Here, that version was at first slower than the one before (70 s against 64, with 16 workers). Its layout happened to give each share one holder, two of them slow, which led to the table's last two lines.
+
+## Churn
+
+Eight workers of 2 GiB on one machine grew 112 trees on 8 million rows, with links of 57 MB/s.
+
+| | Seconds | Workers launched; killed | Model |
+|---|---|---|---|
+| Undisturbed | 312 | 8; 0 | 0bf2e2be |
+| Workers live 60 s, each is killed sooner with a chance of a tenth, and a node is killed at 120 s | 366 | 58; 3 | 0bf2e2be |
+
+That is 1.17 times as long, with the first version. A replacement loads one share, and nobody waits for it while the share has another holder.
+
+## Fewer bytes, which mostly failed
+
+| Idea | What it would give |
+|---|---|
+| zstd on each column of 16,384 rows | 86 bytes for the night's row, but 600 ns of CPU. On whole rows it saves 4 bytes, for 300 ns. |
+| Packing columns that have few bins | 4% on the night's table. The codes include that, and shorten weights and targets too. |
+| Histograms down to the leaves, with `min_samples_leaf=1000` | By arithmetic: 50,000 nodes × 5 KB × 52 shares is 13 GB a tree through the nodes, against 13 GB through storage for its rows. |
+| One write for two trees, sorted by both their subtrees | By arithmetic: a sixth fewer bytes, and sixty times the requests. |
+| A column for each worker, and a bit for each row and level | By arithmetic: a tenth of the bytes. But members go in step, and each needs memory for all the rows. |
+| Fetching the next tile ahead while counting | Measured, and it was slower: 440 ns against 270. |
+
+The codes cost CPU where storage is a local folder, and gain nothing there. One path was kept all the same.
+
+## What is not done
+
+- With one holder of a share, a worker that stays stuck in its counts delays each later level by half a minute. A captain that lives but is stuck holds its batch.
+- A fleet that is throttled below one worker for each share reloads shares for few trees at a time.
+- A move is one write, and a worker makes one at a time, since memory allows no second.
+- Each count draws the share's sample again, which is a fifth of counting.
