@@ -294,6 +294,24 @@ def test_workers_that_have_time_for_one_chore_each_finish_the_forest(run, lake, 
     assert set(done.values()) == {1}
 
 
+@pytest.mark.parametrize("step", ["move", "grow"])
+def test_a_chore_that_no_worker_survives_fails_the_fit_and_the_next_driver_tries_again(run, lake, monkeypatch, step):
+    expected, name, take_step, lost = fitted(lake, trees=1), uuid.uuid4().hex, getattr(subtrees, step), []
+    lay_out(monkeypatch, layout_of(1))
+
+    def leaving(*arguments):
+        if len(lost) < 10:
+            lost.append(members._Left())
+            raise lost[-1]
+        return take_step(*arguments)
+
+    monkeypatch.setattr(subtrees, step, leaving)
+    with pytest.raises(muster.MusterError, match="10 workers have begun"), on_threads(1, name) as night:
+        fitted(lake, night, trees=1)
+    with on_threads(1, name) as night:
+        assert fitted(lake, night, trees=1) == expected
+
+
 def test_a_new_captain_repeats_no_chore_and_no_decision(run, lake, monkeypatch):
     expected, post, lead = fitted(lake, trees=3), captains._Captain._post, captains._lead
     lay_out(monkeypatch, layout_of(2, batch=3))

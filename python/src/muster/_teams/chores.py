@@ -7,27 +7,28 @@ import pickle
 import threading
 import time
 from functools import partial
-from typing import Any, Callable
+from typing import Any
 
 import numpy
 
-from .._errors import MusterError, Status
+from .._errors import DidNotHappenError, MusterError, Status
 from .._forest.shelf import LostError
-from .._forest.staff import Desk
+from .._forest.shifts import Shift
 from .._run.board import patiently
 from . import subtrees
 from .board import COUNT, MOVE, Board, Step
 from .plan import Plan
 from .shares import Shares
 
+_MOST_ATTEMPTS = 10
+
 
 class Chores:
-    def __init__(self, board: Board, desk: Desk, plan: Plan, clear_if_ended: Callable[[], None]) -> None:
-        self._board, self._desk, self._plan = board, desk, plan
+    def __init__(self, shift: Shift, board: Board, plan: Plan) -> None:
+        self._shift, self._board, self._plan = shift, board, plan
         self.shares = Shares(partial(plan.load, board.shelf))
         #: There is memory for one move at a time.
         self._moving = threading.Lock()
-        self._clear_if_ended = clear_if_ended
 
     def do(self, item: list[Any]) -> None:
         step, party, start = Step(*item[:-2]), item[-2], time.monotonic()
@@ -39,6 +40,7 @@ class Chores:
             census, window = self._board.shelf.get(terms)
             sums = self.shares.use(party, partial(census.sums_in, self._plan.binning))[window]
         elif step.key(party) not in found:
+            self._count_attempt(step, party)
             if step.kind == MOVE:
                 self._move(step, party, self._board.shelf.get(terms))
             else:
@@ -52,6 +54,16 @@ class Chores:
                 raise
         self._clear_if_late(step)
 
+    def _count_attempt(self, step: Step, party: int) -> None:
+        """A chore that kills its workers would otherwise go round the whole fleet. A later driver counts afresh."""
+        key = step.key(f"attempts-{party}-{self._shift.summons.occasion}")
+        if patiently(self._board.notes(step.batch).merge_and_get, key, 1) > _MOST_ATTEMPTS:
+            raise DidNotHappenError(
+                Status.ABORTED,
+                f"{_MOST_ATTEMPTS} workers have begun the same part of a tree, and none has finished it: "
+                "they may have less memory than worker_memory says, or too little time",
+            )
+
     def _move(self, step: Step, share: int, outlines: Any) -> None:
         with self._moving:
             moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._plan, outlines))
@@ -59,7 +71,7 @@ class Chores:
 
     def _grow(self, step: Step, party: int, pack: subtrees.Pack) -> None:
         try:
-            grown = subtrees.grow(self._desk, self._plan, pack)
+            grown = subtrees.grow(self._shift.desk, self._plan, pack)
         except LostError:
             if not self._board.is_reported(pack.tree):  # Otherwise it is so late that its rows have been freed.
                 raise
@@ -82,4 +94,4 @@ class Chores:
             patiently(self._board.totals(step).delete)
         if not found:
             patiently(notes.delete)
-            self._clear_if_ended()
+            self._shift.clear_if_ended()

@@ -63,7 +63,7 @@ class _Member:
     def __init__(self, shift: Shift, board: Board, plan: Plan, place: int) -> None:
         self._shift, self._board, self._plan, self.place = shift, board, plan, place
         self._moves = board.chores(MOVE, place)
-        self._chores = Chores(board, shift.desk, plan, shift.clear_if_ended)
+        self._chores = Chores(shift, board, plan)
         self._last_led: dict[object, int] = {}
         #: Each lane's name, and what it holds while it has an item.
         self._busy: list[tuple[str, threading.Lock]] = []
@@ -103,6 +103,7 @@ class _Member:
             if name != PACK or not self._is_over:  # Then another has grown that pack, and closing need not wait.
                 with busy:
                     pass
+        self._chores.shares.clear()  # Idle lanes would keep them in memory meanwhile.
         if self._errors:
             raise self._errors[0]
         return self._is_finished

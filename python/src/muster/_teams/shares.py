@@ -25,6 +25,10 @@ class Shares:
         self._slots: dict[int, _Slot] = {}
         self._spare, self._choosing = _Slot(), threading.Lock()
 
+    def clear(self) -> None:
+        with self._choosing:
+            self._slots, self._spare = {}, _Slot()
+
     def use(self, number: int, body: Callable[[Binned], T]) -> T:
         """Threads may call it side by side."""
         with self._choosing:
