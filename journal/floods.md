@@ -43,3 +43,30 @@ In the same runs, the new build made 399,000 and 400,000 calls a second on one c
 - After 5 s without a call, a run's first one finds the whole queue again.
 - Thousands of connections with a few calls each are not deep.
 - **A wrong guess:** that the largest merges fill the nodes' piles and so keep small ones waiting. A build that printed each such wait printed none.
+
+## Floods of long values
+
+The median was tried again, and **1.3 is still missed.** Settings took turns beside one flood, for about two seconds each. A cell has the other run's median round over its usual one, and then the flood's calls a second.
+
+| | 100 clients, 32 of 256 KiB each | 12 clients, 2 of 16 MiB each |
+|---|---|---|
+| As it is | 3.0; 19,000 | 7.5; 30 |
+| Pieces and a log window of 256 KiB | 2.2; 18,000 | 9.8; 22 |
+| A home lets in one long call at a time | 2.0; 3,800 | 16; 19 |
+| Homes invite senders only in the first quarter of every 400 ms | 0.95; 4,200 | 9.5; 20 |
+| Each node logs bulk at 100 MB a second | 2.7; 17,500 | 2.6; 22 |
+| At 40 MB a second, in two turns of another run | 2.2, 1.9; 20,000 | 1.6, 1.2; 18, 8 |
+
+The shorter values fill the relays' cores, and the longer ones the log and the threads that apply it. So no one limit helps both, and each reaches the aim only by taking half of the flood's speed or far more.
+A heavy run is no fault, so it should pay that only for a neighbour that is really busy.
+
+That was built (1e47bdb41). Each node counted the small calls of other namespaces, and slowed the log's bulk in proportion: to 100 MB a second at 5,000 calls a second, and never below 40.
+It took turns with 0.6.0 on a quiet machine, where the other run's rounds usually took 15 to 19 ms.
+
+| The other run's median round, ms | 0.6.0 | With the pace |
+|---|---|---|
+| Beside 256 KiB | 38, 37, 40 | 34, 37, 34 |
+| Beside 16 MiB | 79, 69, 75 | 64, 71, 83 |
+
+It gained nothing, and was removed. The likely reason is that a run which is held up makes few calls, and so earns too little to get going again. A steeper rule would cap every heavy run at 40 MB a second
+beside an ordinary neighbour. A better one would go by how long the other run's calls wait, and not by their number.

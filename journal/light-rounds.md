@@ -55,3 +55,20 @@ The first call of another caller ends the exception. A message may then pass an 
 
 Polling once made an allreduce 1.44 times as slow on a busy host. So a thread that finds a millisecond between two of its polls has lost its core, and does not poll for fifty times as long.
 The busy runs above had that rule. No run has compared it with polling regardless on a busy host, and on full local cores the difference was lost in the noise.
+
+## Against release 0.6.0
+
+The builds took turns on a quiet machine, on fresh nodes with no ahead-of-time cache. "Now" has all other changes since that release too. Every answer was right.
+
+| Three runs each | 0.6.0 | Now |
+|---|---|---|
+| 375 workers, ms | 13.9, 14.2, 16.1 | 12.4, 12.5, 12.4 |
+| The allreduce, ms | 2.91, 2.86, 3.52 | 2.38, 2.34, 2.67 |
+| 6,000 workers, ms | 58, 61, 66 | 61, 60, 62 |
+| Their p99 over that | 1.89, 1.81, 1.84 | 1.73, 1.57, 1.74 |
+| The same with 256 KiB, in one run | 736 | 633 |
+| `hot`, thousands of calls a second | 423, 439, 413 | 458, 442, 432 |
+| `spread` | 424, 421, 393 | 419, 458, 441 |
+| One caller, ms | 0.60, 0.59, 0.65 | 0.56, 0.57, 0.59 |
+
+So on nodes that have run an allreduce for only five seconds, **its aim of 2.3 ms is narrowly missed.** `mix` was not timed.

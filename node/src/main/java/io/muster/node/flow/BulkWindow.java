@@ -26,8 +26,6 @@ public final class BulkWindow {
         int logBulk();
     }
 
-    public final BulkPace pace = new BulkPace();
-
     private final long limitBytes;
     private final long narrowBytes;
 
@@ -59,14 +57,12 @@ public final class BulkWindow {
     /** Lets in what fits. The sources are all that have bulk waiting or uncommitted. */
     public void fill(Collection<? extends Source> sources, long now) {
         countedUntil.keySet().retainAll(sources);
-        roomBytes = pace.allowsMore(now) ? widthBytes(now) : 0;
+        roomBytes = widthBytes(now);
         for (Source source : sources) {
             roomBytes -= now < countedUntil.computeIfAbsent(source, _ -> now) ? source.uncommittedBytes() : 0;
         }
         for (Source next = nextDue(); next != null; next = nextDue()) {
-            int bytes = next.logBulk();
-            pace.onLogged(bytes, now);
-            roomBytes -= bytes;
+            roomBytes -= next.logBulk();
             countedUntil.putLast(next, now + PATIENCE_MILLIS);
         }
     }

@@ -21,7 +21,6 @@ public final class RelayBudget {
     private static final long DEEP_BYTES = 512 << 10;
 
     final Company company = new Company();
-    final CallsBesideBulk besideBulk = new CallsBesideBulk();
     final HomeWindow window;
     final Credits bulk;
     final Credits waiting;
@@ -50,11 +49,6 @@ public final class RelayBudget {
     /** Whether any call is waiting just now to be let into a relay. */
     public boolean holdsCalls() {
         return relaysHoldingCalls.get() > 0;
-    }
-
-    /** How many small calls have come from other runs while one sent bulk, since this was last asked. */
-    public long takeCallsBesideBulk() {
-        return besideBulk.take();
     }
 
     /** Of large calls, since the start. */

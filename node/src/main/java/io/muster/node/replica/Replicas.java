@@ -201,11 +201,6 @@ public final class Replicas implements ReplicaKeeper {
         }
     }
 
-    /** So many small calls have come from runs that send no bulk. */
-    public void onCallsBesideBulk(long count) {
-        bulkWindow.pace.onSmallCalls(count, view.now());
-    }
-
     public long bulkWindowBytes() {
         return bulkWindow.widthBytes(view.now());
     }
