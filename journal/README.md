@@ -71,6 +71,14 @@ bug whose cause teaches something, and an index by cause.
 - [Teams and subtrees, for tables that no worker holds](forest-teams.md)
 - [Forests on many machines](forests-on-many-machines.md)
 - [A manual that can be read, and a reference that stays current](manual.md)
+- [A newcomer reads the manual](a-newcomer-reads-the-manual.md)
+- [Weights, telling categories, extra trees and warm starts](forest-batches-and-extra-trees.md)
+- [Chores in queues, in place of teams in step](forest-chores.md)
+- [Light rounds](light-rounds.md)
+- [Rounds on many machines](rounds-on-many-machines.md)
+- [After the fit: predicting, scoring files and saving](serving-forests.md)
+- [What the slowest rounds wait for](slowest-rounds.md)
+- [The night on many machines](the-night-on-many-machines.md)
 
 ## Small calls and rounds
 
@@ -140,6 +148,7 @@ bug whose cause teaches something, and an index by cause.
 - [An upgrade opens the folders whole, or changes nothing](upgrade-trial.md)
 - [A new release is the old one until its cluster is raised](version-gate.md)
 - [Five replicas, and the repair of a dead zone](five-replicas.md)
+- [A power cut after which one node stays down](power-cut.md)
 
 ## Failures and placement
 
@@ -205,6 +214,7 @@ bug whose cause teaches something, and an index by cause.
 - [An independent check of lakes, categories and the executor](checking-lakes-and-calls.md)
 - [Checking wills, teams, many items and tenants](checking-wills-and-tenants.md)
 - [An independent check of five replicas, and of runs' records](checking-five-replicas.md)
+- [An independent check of fitted models, warm starts and chores](checking-models-and-chores.md)
 
 ## The code and the manual
 
