@@ -86,3 +86,29 @@ This is not mended. It happens only if the workers together cannot hold the raw 
 | Keep the rows on the worker's disk | A worker cannot see its container's quota, and on some platforms that disk is its memory. |
 
 By arithmetic, two further reads of 100 features at 75 MB/s take 11 µs a row. A hundred deep trees take 30 µs a row if the bins fit a worker, and about 300 µs if rows must be moved.
+
+## What it cost
+
+These are of a million rows of 100 features from 8 files, with 8 workers and the nodes on 8 quiet cores. The two commits ran in turn, three times, and gave the same model.
+
+| | Seconds |
+|---|---|
+| Before this work (7f4b2a37) | 3.31-4.08, median 3.64 |
+| After it (d21aded5), with others' changes to runs and teams | 3.95-4.23, median 4.05 |
+| oneDAL | 15.9-17.1, median 16.2 |
+
+So the ratio to oneDAL was 4.0, with single pairs from 3.9 to 4.2. I did not find the cause of the 11%. The survey, whose code had not changed, was slower too, and the later commit's runs were those that shared a turn with oneDAL's.
+On a busy machine the loop alone took 0.95 to 1.05 of its earlier time, and whole fits took 36-39 s of user CPU, after a first of 42, against 37-40 s. A quiet run with both commits on the same nodes would settle it.
+
+With three workers, 200 files took 1.24, 1.20, 1.15, 1.10, 1.08 and 1.02 times as long as 6, which took 1.2 to 1.6 s. A file costs about 3 ms beyond its rows, spread over opening it, its footer and its columns.
+
+The wide probe ran once on four cores of a busy machine, against scikit-learn 1.9:
+
+| Rows, features, trees and depth | Muster, s | scikit-learn, s |
+|---|---|---|
+| 2,000 × 28, 100 of 12, and 1,000 of 12 | 0.24, 1.2 | 0.52, 5.7 |
+| 100,000 × 28, 32 of 12, and with no limit | 1.1, 1.3 | 4.5, 7.6 |
+| 10,000 × 2,000, 32 of 12; and the median of three more | 3.9; 3.9 | 3.0; 3.8 |
+| 30,000 × 2,000, 32 with no limit | 7.9 | 18 |
+| 100 classes, 32 of 12, and with no limit | 1.3, 1.3 | 3.7, 4.4 |
+| Regressions of 40,000 rows at depth 12, and of 20,000 with no limit | 1.7, 1.2 | 7.4, 2.5 |

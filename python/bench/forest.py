@@ -143,6 +143,7 @@ class Phases(logging.Handler):
 
     def __init__(self) -> None:
         super().__init__()
+        self.addFilter(lambda record: record.name == "muster")  # The run's reports of progress end no phase.
         self.seconds: dict[str, float] = {}
         self._last = time.monotonic()
 
