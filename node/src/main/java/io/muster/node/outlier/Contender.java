@@ -1,11 +1,10 @@
 package io.muster.node.outlier;
 
-import io.muster.placement.map.PlacesAside;
-
 /**
  * The latest word of a slow node that has no place aside. Neighbours pass it on, so that it reaches those who hold the places.
  *
  * @param slowAt by the cluster's time
+ * @param lagMillis which only nodes of 0.6.0 read
  */
 record Contender(long slowAt, int lagMillis) {
     static final Contender NONE = new Contender(0, 0);
@@ -17,10 +16,7 @@ record Contender(long slowAt, int lagMillis) {
         return other.slowAt > slowAt ? other : this;
     }
 
-    /** Whether a holder that lagged by so much while it had work would only change places with a node like itself. */
-    boolean isAlike(int holdersLagMillis, long clusterTime) {
-        return !equals(NONE)
-                && clusterTime - slowAt < FRESH_MILLIS
-                && !PlacesAside.isFarSlower(holdersLagMillis, lagMillis);
+    boolean isWaiting(long clusterTime) {
+        return !equals(NONE) && clusterTime - slowAt < FRESH_MILLIS;
     }
 }

@@ -17,6 +17,9 @@ final class Lag {
     /** Time for them to leave, and for the median to show it. */
     private static final int SHEDDING_PERIODS = 10;
 
+    /** TCP's least timeout, for which a round waits if its last packet is lost. Pulses seldom do. */
+    private static final int LOST_PACKET_MILLIS = 50;
+
     /** Their median is known by the time of a verdict, and leaves out a single pause. */
     private final int[] recentMillis = new int[2 * OwnScore.BAD_PERIODS - 1];
 
@@ -26,19 +29,13 @@ final class Lag {
     private int memoryPeriods = FIRST_MEMORY_PERIODS;
     private double millis;
     private int millisWhenLastAside;
-    private int millisWithWork;
     private boolean laggedWithoutWork;
 
     int millis() {
         return Math.max(PlacesAside.MILD_LAG_MILLIS, (int) millis);
     }
 
-    /** As it was when the node last stood aside. */
-    int millisWithWork() {
-        return millisWithWork;
-    }
-
-    /** Since it last stood aside. If so, its fault did not depend on its work, and good periods show that it is mended. */
+    /** More than mildly, since it last stood aside. If so, it had a fault that did not depend on its work. */
     boolean laggedWithoutWork() {
         return laggedWithoutWork;
     }
@@ -48,9 +45,11 @@ final class Lag {
         return 4 * Math.abs(millis() - listedMillis) > Math.max(listedMillis, 2 * PlacesAside.MILD_LAG_MILLIS);
     }
 
-    void endPeriod(int lagMillis, boolean isAside) {
+    void endPeriod(int lagMillis, boolean losesSegments, boolean isAside) {
         recentMillis[(int) (++periods % recentMillis.length)] = lagMillis;
-        int median = Arrays.stream(recentMillis).sorted().toArray()[recentMillis.length / 2];
+        int median = Math.max(
+                Arrays.stream(recentMillis).sorted().toArray()[recentMillis.length / 2],
+                losesSegments ? LOST_PACKET_MILLIS : 0);
         if (!isAside) {
             millis = median;
             return;
@@ -65,9 +64,9 @@ final class Lag {
         if (periods - firstPeriodAside < OwnScore.BAD_PERIODS) {
             // The figure with which it asked may be that of the period in which the fault began.
             millis = Math.max(millis, median);
-            millisWithWork = millis();
         }
-        laggedWithoutWork = periods - firstPeriodAside >= SHEDDING_PERIODS && (laggedWithoutWork || median > 0);
+        laggedWithoutWork = periods - firstPeriodAside >= SHEDDING_PERIODS
+                && (laggedWithoutWork || median > PlacesAside.MILD_LAG_MILLIS);
         millis += (median - millis) / (median > millis ? FIRST_MEMORY_PERIODS : memoryPeriods);
         lastPeriodAside = periods;
         millisWhenLastAside = millis();

@@ -276,15 +276,19 @@ public final class Outliers {
         }
         if (now >= warmAt) {
             boolean wasSlow = score.verdict().isSlow();
+            score.isHeir = votersOfOwnGroups.get().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(node -> node != self && aside.contains(node));
             score.judge(heard.values(), padded.values(), (int) (100 * stalledNanos / length), bytes, pace, now);
-            lag.endPeriod(score.lagMillis(), map.asideOf(self).isSlow());
+            lag.endPeriod(
+                    score.lagMillis(), score.losesSegments(), map.asideOf(self).isSlow());
             if (score.verdict().isSlow() && !wasSlow) {
                 LOG.info("This node's round trips take about {} ms longer than others'", score.lagMillis());
             }
-            if (score.verdict().isSlow() && score.lagMillis() > 0 && !map.isAside(self)) {
+            if (score.verdict().isSlow() && !map.isAside(self)) {
                 contender = new Contender(clock.clusterTime(), lag.millis());
             }
-            tellDirectory(score.verdict());
+            tellDirectory(keepsItsPlace(now) ? map.asideOf(self) : score.verdict());
             LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
         }
         noteTroubles();
@@ -347,15 +351,20 @@ public final class Outliers {
 
     private boolean wouldChange(Member listed, Aside verdict) {
         return listed.aside().isSlow()
-                ? (!verdict.isSlow() && !wouldOnlyTakeTurns()) || lag.hasMovedFrom(listed.lagMillis())
+                ? !verdict.isSlow() || lag.hasMovedFrom(listed.lagMillis())
                 : verdict.isSlow() && new PlacesAside(map).admit(self, lag.millis());
     }
 
-    /** Weak machines are sound as soon as they have no work. So is one whose fault ended just then, which the longest hold frees. */
-    private boolean wouldOnlyTakeTurns() {
-        return !lag.laggedWithoutWork()
-                && score.wasBadLately(clock.now())
-                && contender.isAlike(lag.millisWithWork(), clock.clusterTime());
+    /**
+     * Weak machines look sound between their spells, or as soon as they have no work. So a holder stays while another node waits
+     * for a place, unless it had one clear fault that has ended. A far slower node need not wait, since it displaces the holder.
+     */
+    private boolean keepsItsPlace(long now) {
+        boolean isMended = lag.laggedWithoutWork() && !score.wasSlowBefore();
+        return map.asideOf(self).isSlow()
+                && contender.isWaiting(clock.clusterTime())
+                && !isMended
+                && score.wasBadLately(now);
     }
 
     private void tellDirectory(Aside verdict) {

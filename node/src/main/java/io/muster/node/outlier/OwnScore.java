@@ -21,9 +21,14 @@ final class OwnScore {
 
     final PacketLoss loss = new PacketLoss();
     final LostSegments segments = new LostSegments();
+
+    /** Whether a partner stands aside. Its work can double this node's load, which then is no excuse for losing packets. */
+    boolean isHeir;
+
     private final LastingLateness lasting = new LastingLateness();
     private double badPeriods;
     private int lagMillis;
+    private boolean losesSegments;
     private long formerBytes;
 
     /** About the most that it has lately moved in a second without being late. */
@@ -32,6 +37,7 @@ final class OwnScore {
     private Aside verdict = Aside.NO;
     private long holdMillis = FIRST_HOLD_MILLIS;
     private long lastBadAt = -LONGEST_HOLD_MILLIS;
+    private boolean wasSlowBefore;
 
     Aside verdict() {
         return verdict;
@@ -41,9 +47,19 @@ final class OwnScore {
         return now - lastBadAt < LONGEST_HOLD_MILLIS;
     }
 
+    /** Whether its latest slow spell followed another within the longest hold. */
+    boolean wasSlowBefore() {
+        return wasSlowBefore;
+    }
+
     /** How much later than others it was in the last period, or 0 if that was not a bad one. */
     int lagMillis() {
         return lagMillis;
+    }
+
+    /** By TCP's counts, in the last period and several before it. */
+    boolean losesSegments() {
+        return losesSegments;
     }
 
     /**
@@ -64,16 +80,19 @@ final class OwnScore {
         boolean isExcused = Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
         boolean hasLasted = lasting.goesOn(isHeard ? bare(heard) : Score.PROMPT, stalledPercent, isExcused);
         hasLasted |= loss.goesOn(stalledPercent, isExcused || !isHeard);
-        hasLasted |= segments.goesOn(isExcused);
+        long ownLoad = isHeir ? load / 2 : load;
+        losesSegments = segments.goesOn(Testimony.mostSay(heard, each -> couldDoNoBetter(each, ownLoad, uploadPace)));
+        hasLasted |= losesSegments;
         long bulk = Math.max(bytes, formerBytes); // A testimony may be about the period before.
         formerBytes = bytes;
         boolean lags = hasLasted || (isHeard && (isLate(heard, stalledPercent) || isThin(heard, sent, bulk)));
-        boolean isBad = lags && !isExcused;
+        boolean isBad = losesSegments || (lags && !isExcused);
         promptBytes = lags ? promptBytes : Math.max(bytes, promptBytes - promptBytes / 64);
         lagMillis = isBad ? worstLagMillis(heard, sent) : 0;
         badPeriods = Math.clamp(badPeriods + (hasLasted ? BAD_PERIODS : isBad ? weightOf(heard) : -1), 0, BAD_PERIODS);
         if (verdict == Aside.NO && badPeriods >= BAD_PERIODS) {
             verdict = stalledPercent >= STALLING_PERCENT ? Aside.SLOW_PROCESS : Aside.SLOW_NETWORK;
+            wasSlowBefore = wasBadLately(now);
             // A thin link may look sound whenever it has no work.
             boolean relapsed = now - lastBadAt < holdMillis + LONGEST_HOLD_MILLIS / 10;
             holdMillis = relapsed ? Math.min(3 * holdMillis, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;

@@ -219,6 +219,54 @@ class SlowNodeStoriesTest extends Story {
         within(10 * SECOND, () -> isAside(b) && !isAside(a));
     }
 
+    /** Busy hosts are late in spells, whether they have work or not. Each one's first spell looks like a fault that is mended. */
+    @ParameterizedTest
+    @ValueSource(ints = {15, 30})
+    void hostsThatAreWeakInSpellsDoNotGoOnTakingTurns(int lagMillis) {
+        long began = world.now();
+        List<Machine> weak = List.of(a, b, c);
+        network.delay(packet -> weak.indexOf(packet.from()) == (world.now() - began) / (12 * SECOND) % weak.size()
+                ? lagMillis * MILLISECOND
+                : 0);
+        world.runFor(48 * SECOND);
+        assertThat(cluster.newestMap().describeAside()).hasSize(1);
+        assertThat(changesOfPlaceIn(72)).isZero();
+
+        network.delay(_ -> 0);
+        assertThat(world.pollUntil(() -> cluster.newestMap().describeAside().isEmpty(), SECOND, 60 * SECOND))
+                .isTrue();
+    }
+
+    @Test
+    void theEndOfAMildSpellFreesNoPlaceForAnother() {
+        delay(15, 0);
+        within(15 * SECOND, () -> isAside(a));
+        delay(15, 15);
+        world.runFor(12 * SECOND);
+        delay(0, 15);
+        assertThat(changesOfPlaceIn(20)).isZero();
+    }
+
+    @Test
+    void aHolderKeepsItsPlaceWhileItsLagFades() {
+        network.delay(packet -> MILLISECOND
+                * (packet.from().equals(a) && !isAside(a) ? 70 : packet.from().equals(b) ? 25 : 0));
+        within(5 * SECOND, () -> isAside(a));
+        assertThat(changesOfPlaceIn(40)).isZero();
+    }
+
+    @Test
+    void butALossyNodeTakesThePlaceOfAMildlySlowOneAndKeepsIt() {
+        delay(0, 15);
+        within(15 * SECOND, () -> isAside(b));
+        network.resend(packet -> dice.chance(packet.from().equals(a) ? 0.05 : 0.001));
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+        assertThat(changesOfPlaceIn(30)).isZero();
+
+        network.resend(_ -> false);
+        within(20 * SECOND, () -> isAside(b) && !isAside(a));
+    }
+
     @Test
     void runningClientsSpreadOntoANewNode() {
         Machine newcomer = cluster.operator().join();
