@@ -48,6 +48,10 @@ public final class ReplicasCommand implements Runnable {
                                 .filter(map -> map.version() >= begun && hasEnded(map)))
                 .orElseThrow(() -> CommandFailure.noAnswer(
                         "the groups are still changing to " + count + " replicas; see `muster status`"));
+        if (end.replicasThatFit() < count) {
+            throw CommandFailure.refused("only " + end.activeMembers().size() + " nodes are left, so groups keep "
+                    + end.replicasThatFit() + " replicas until there are " + count + "; add nodes");
+        }
         System.out.println("Every group has " + count + " replicas"
                 + (end.activeMembers().size() < count ? ", once there are that many nodes." : "."));
     }
@@ -85,7 +89,7 @@ public final class ReplicasCommand implements Runnable {
         if (map.replicas() != count) {
             throw CommandFailure.refused("the count was changed to " + map.replicas() + " meanwhile");
         }
-        int reachable = Math.min(count, map.activeMembers().size());
+        int reachable = Math.min(map.replicasThatFit(), map.activeMembers().size());
         long left = map.groups().stream()
                 .filter(group -> !group.isInPlace() || group.target().size() != reachable)
                 .count();

@@ -89,6 +89,10 @@ public final class ClusterHealth {
                 problems.add("the replicas of " + nameOf(group) + " differ, which is a bug");
             }
         });
+        if (map.replicasThatFit() < map.replicas()) {
+            problems.add("there are " + map.activeMembers().size() + " active nodes for " + map.replicas()
+                    + " replicas, so groups get " + map.replicasThatFit() + "; add nodes, or run `muster replicas 3`");
+        }
         if (problems.isEmpty() && !map.isSettled()) {
             problems.add("placement is being planned");
         }
@@ -256,7 +260,7 @@ public final class ClusterHealth {
         return null;
     }
 
-    /** With fewer nodes than replicas nothing is rebuilt, so waiting does not help. */
+    /** With fewer nodes than replicas, waiting may not help. */
     private String adviceToReplaceOr(String otherwise) {
         return countAnswering() < map.replicas()
                 ? ". Start the nodes that are down, or add new ones in their place"

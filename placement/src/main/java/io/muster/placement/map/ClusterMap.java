@@ -150,6 +150,11 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
         return header.replicas();
     }
 
+    /** How many they are given now. Four voters bear no more failures than three, and stop with a zone that has two. */
+    public int replicasThatFit() {
+        return activeMembers().size() < replicas() ? FEWEST_REPLICAS : replicas();
+    }
+
     private ClusterMap with(String id, int clusterVersion, int replicas) {
         Header h = header;
         return new ClusterMap(

@@ -187,7 +187,7 @@ public final class MapEdit {
             put(group(id).arrived(version));
             // A repair that went to any node with room has put the group's growth off.
             planned &=
-                    replicas == ClusterMap.FEWEST_REPLICAS || group.intended().size() == replicas;
+                    replicas == ClusterMap.FEWEST_REPLICAS || group.intended().size() == base.replicasThatFit();
         }
     }
 

@@ -55,7 +55,7 @@ public final class Balancer {
                 && suspects.isEmpty()
                 && map.isSettled()
                 && map.members().stream().noneMatch(member -> map.isAside(member.id()))
-                && map.activeMembers().size() > map.replicas()) {
+                && map.activeMembers().size() > map.replicasThatFit()) {
             Map<Integer, List<GroupPlacement>> led = map.dataGroups().stream()
                     .collect(
                             Collectors.groupingBy(GroupPlacement::preferredPrimary, TreeMap::new, Collectors.toList()));

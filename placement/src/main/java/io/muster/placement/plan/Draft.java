@@ -30,7 +30,7 @@ final class Draft {
         this.stage = stage;
         this.sizes = sizes;
         this.mayShareZones = mayShareZones;
-        copysets = new Copysets(stage.nodes(), map.dataGroups(), map.replicas());
+        copysets = new Copysets(stage.nodes(), map.dataGroups(), map.replicasThatFit());
     }
 
     /** Whether no further stage follows this plan. */

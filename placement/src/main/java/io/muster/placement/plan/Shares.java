@@ -28,7 +28,7 @@ final class Shares {
     Shares(ClusterMap map, Copysets copysets) {
         this.map = map;
         this.copysets = copysets;
-        overlapWanted = map.replicas();
+        overlapWanted = map.replicasThatFit();
         copysetIds = IntStream.range(0, copysets.size())
                 .mapToObj(copysets::nodesOf)
                 .map(copysets::idsOf)

@@ -67,7 +67,7 @@ public final class Suspicions {
         return suspects;
     }
 
-    /** The active members whose time is up, if the others are a majority and have room for all replicas. */
+    /** The active members whose time is up, if the others are a majority and can take their replicas. */
     List<Integer> overdue(NavigableMap<Integer, Long> suspects, ClusterMap map, long now) {
         if (suspects.isEmpty()) {
             return List.of();
@@ -80,14 +80,16 @@ public final class Suspicions {
             // The last nodes to come back from a mass restart get a whole grace period of their own.
             patientUntil = now + settings.graceMillis();
         }
-        if (!areEnough(active - silent.size(), map)) {
+        // Groups that can bear another failure would gain nothing from going back to three replicas.
+        int needed = canAllBearAnotherFailure(silent, map) ? map.replicas() : ClusterMap.FEWEST_REPLICAS;
+        if (!areEnough(active - silent.size(), needed, map)) {
             return List.of();
         }
         long grace = now < patientUntil ? settings.massGraceMillis() : settings.graceMillis();
         // Nodes that fell silent together go together: giving one up changes who watches the others.
         boolean due =
                 silent.stream().anyMatch(node -> suspects.getOrDefault(node, 0L) >= grace + settings.pulseMillis());
-        return due && areEnough(countInReach(map, silent), map)
+        return due && areEnough(countInReach(map, silent), needed, map)
                 ? silent.stream()
                         .filter(node -> suspects.getOrDefault(node, 0L) >= grace - settings.pulseMillis())
                         .toList()
@@ -112,8 +114,16 @@ public final class Suspicions {
                 .count();
     }
 
-    private static boolean areEnough(long survivors, ClusterMap map) {
-        return survivors >= map.replicas()
-                && 2 * survivors > map.activeMembers().size();
+    private static boolean canAllBearAnotherFailure(List<Integer> silent, ClusterMap map) {
+        return map.groups().stream()
+                .allMatch(group -> !group.moving()
+                        && group.target().stream()
+                                        .filter(node -> !silent.contains(node) && !map.isIn(node, Member.State.DEAD))
+                                        .count()
+                                > ClusterMap.FEWEST_REPLICAS);
+    }
+
+    private static boolean areEnough(long survivors, int needed, ClusterMap map) {
+        return survivors >= needed && 2 * survivors > map.activeMembers().size();
     }
 }
