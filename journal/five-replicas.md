@@ -43,3 +43,16 @@ Its cluster was healthy with three replicas for the last 145 s, while batches of
 
 [The figures](../docs/performance.md#five-replicas) are of six nodes on one machine. The round did not change by more than its runs differ, since only sums are replicated. Small calls lost 13% of their rate.
 Not measured: real networks, where the primary's doubled bytes count, and large rounds.
+
+## When five nodes are not left
+
+A node was given up only if as many as the count of replicas were alive. So if one of exactly five died during the growth, nothing moved, and groups that had not yet grown kept two working voters for good.
+Two deaths after the growth also left no margin, where a cluster of three replicas would have mended itself.
+
+| Option | Verdict |
+|---|---|
+| Use all four nodes | Four voters bear one failure, as three do, and stop with the zone that has two of them. |
+| Go back to three whenever a fifth node is missing | Every long reboot would throw copies away, and make them again, for no gain in margin. |
+| **Go back to three only if some group could not bear another failure** | Chosen. A group that is moving counts as such a one, since the map does not know its voters. |
+
+The count in the map stays five, so the groups grow again when a node returns or joins. Until then the cluster is not healthy, and says why. Both stories of `ExactlyFiveNodesTest` failed before the change.
