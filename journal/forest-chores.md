@@ -51,6 +51,27 @@ A worker has two threads that count. Subtrees are larger, which saves about a th
 And the driver fetches four trees at once, as it had needed 25 s for those that it keeps. These went in together, and were not timed one by one.
 Here, that version was at first slower than the one before (70 s against 64, with 16 workers). Its layout happened to give each share one holder, two of them slow, which led to the table's last two lines.
 
+## All together
+
+On a quiet machine of 32 cores, 27 workers with links of 57 MB/s, three of them slow, grew 54 trees on 4.8 million rows. Old and new ran in turn, and gave one model.
+
+| | Seconds of growing | Workers' CPU seconds | A node's log, MB |
+|---|---|---|---|
+| Teams | 74.4, 70.3, 69.8 | 474, 340, 333 | 49, 54, 49 |
+| Chores | 30.2, 30.3, 30.3 | 399, 386, 377 | 138, 141, 140 |
+
+The links allow 21 s. The price is a seventh more CPU, and nearly three times the log, as each share's histograms are logged.
+
+On many machines, with one run each on hosts that withheld more CPU than before:
+
+| Fit | Seconds | Of which growing | What set the pace |
+|---|---|---|---|
+| 51 million rows, 128 trees, 512 workers | 90, from 168 and then 96 | 69 | A step's longest move took 14 s and its longest pack 8, as medians. Eighty moving batches were too few for that. |
+| The night: 100 million rows, 500 trees, 1,000 workers | 304, or 6.1 µs for a row and tree, against a target of 3.2 | 232 | Each of 150 storage servers carried 42 GB, about 220 MB/s throughout, so their links were probably the limit. In the last 20 s only a few moves were still being written, and closing waits for those. |
+| The same rows, 32 trees, 6,000 workers that share cores | 208 | 92 | A level's coordination took 0.9 s at the median, and 2.0 s at the ninth decile. |
+
+So the second version gained far less there than I had expected from overlapping counts with moves. They did overlap, but single slow transfers grew longer with the load.
+
 ## Churn
 
 Eight workers of 2 GiB on one machine grew 112 trees on 8 million rows, with links of 57 MB/s.
@@ -79,5 +100,6 @@ The codes cost CPU where storage is a local folder, and gain nothing there. One 
 
 - With one holder of a share, a worker that stays stuck in its counts delays each later level by half a minute. A captain that lives but is stuck holds its batch.
 - A fleet that is throttled below one worker for each share reloads shares for few trees at a time.
+- Closing a run waits for a move that has lost to its repeat, so that it leaves no file behind.
 - A move is one write, and a worker makes one at a time, since memory allows no second.
 - Each count draws the share's sample again, which is a fifth of counting.
