@@ -95,3 +95,5 @@ None of these has been built. The seconds are the mean worker's in the second ru
 ## What was not measured
 
 Real object storage, workers that are launched or that die, and 64 workers with the change that is kept. No run was repeated, and scikit-learn's score on these rows was not taken.
+
+[The night on many machines](the-night-on-many-machines.md) has the runs of the design that replaced this one.

@@ -15,9 +15,9 @@
 `python/bench/night.py` makes the table. It is that of the other benchmarks, but every fifth feature is text with 5 to 100,000 values as uneven as words, and every third has a tenth of gaps. Four of the texts matter to the label.
 `forest_fleet.py` ran the fits from Parquet files, and `forest_report.py` printed the figures. **Storage was `blobs.py`, which keeps objects in memory,** on machines of 2 cores.
 Workers ran four to a machine of 4 cores. Their processes started with the driver's clock, with nothing imported but the benchmark, and with loops compiled for x86-64-v3 as in the shipped image. Each is billed until the fit ends.
-No platform launched them, so its delay is not in the figures. A thread in each looked at its stacks every 50 ms.
+No platform launched them, so its delay is not in the figures. A thread in each looked at its stacks every 50 to 500 ms.
 
-The machines were virtual, with AMD EPYC cores, and their network was a tunnel with a round trip of 2 ms. A machine's link peaked at about 330 MB/s for both directions together, and the tunnel's work counts as the machine's.
+The machines were virtual, with AMD EPYC cores, and their network was a tunnel with a round trip of 2 to 3 ms. A machine's link peaked at about 330 MB/s for both directions together, and the tunnel's work counts as the machine's.
 Every figure of a fit is from one run.
 
 ## Quality
@@ -42,7 +42,7 @@ oneDAL grew 4 and 20 trees on 10 million of the night's rows, from memory, on th
 Dividing the 20 trees' time would give 3.5 to 4.5 µs, but 500 trees would hardly feel the fixed part. So the target is the median, **3.2 µs, or 160 s on 1,000 workers.**
 
 **The roofline is the link.** A tree draws 63% of the rows, and each is written and read once as 102 bytes. That is 129 bytes for a row and tree, or 1.6 µs at a quarter of a link's peak.
-A worker's own CPU is about 1.3 µs, and the tunnel takes about half as much again.
+A worker's own CPU was 1.7 µs in the whole night, and with the tunnel's its machine's was 2.3.
 
 ## The first sitting
 
@@ -62,3 +62,60 @@ They ran on a quarter of the table, 17 to a core, with 48 nodes. All had joined 
 2. Each of 2,136 workers fetched the same 7.5 MB of vocabularies, all from one of my servers, which took a minute. A real object store would spread that, so the driver's objects are now striped over all servers.
 3. One server then stood still with both cores busy. Thousands of its threads each woke every 5 ms to ask for the interpreter's lock. On one machine, 9,000 connections were not even served once in 40 s, and with a longer interval each burst took 3 to 4 s.
    I could have found that there first.
+
+## The second sitting
+
+This was 3fcfb8c5a. Its tops run ahead of its moves, it has two lanes for counting, it codes moved rows, and it repeats slow chores. The storage client now sent a write's chunks four at a time.
+The hosts were busier than in the first sitting, and with 425 machines the tunnels delay a first packet after half a minute of silence. So the two sittings do not say what each change gained.
+[The manual](../docs/scale.md) has the figures.
+
+### 51 million rows: 90 s on 512 workers, but only 3.0 times as fast as on 64
+
+Both gave the model that the teams in lockstep gave, with a score of 0.8433. The 64 workers went from 673 s to 269, and the 512 from 168 to 90, so the ratio fell from 4.0 although both gained.
+
+- **The 64 are near their cores' limit.** A worker used 163 s of CPU, and its machine was 78% busy. They billed 2.6 µs for a row and tree.
+- **The 512 are not.** A worker used 25 s, and its machine was 39% busy. The front took 20 s, hardly less than the 25 of 64 workers. Loading and the first tops took 10, and the last 20 had at most half of the lanes at work.
+- A fifth of 269 s is 54. Growing alone took 69, where an eighth of the smaller run's would be 30. The 64 had a storage server for every 2.7 workers, and the 512 one for every 5.1, which favours the 64.
+- The first sitting's code took 96 s on 512 workers. One run on each of two sets of machines cannot tell that from 90.
+
+### The night: 304 s, or 6.1 µs, which misses the target by 1.9 times
+
+| Seconds | What happened |
+|---|---|
+| 0 to 51 | The front: 35 for reading and the categories, 8 for the survey and 7 for binning. A worker worked for about 5, and waited 32 for others' tasks. |
+| 51 to 70 | Loading the shares, and the first tops. Few rows travelled. |
+| 70 to 250 | Moves and packs, with all tops done by 155. Nearly every worker had a write and a read under way all the time. |
+| 250 to 283 | The last trees, with ever fewer workers. |
+| 283 to 304 | `fit` returned at about 286. **Closing the run then waited 18 s for a few workers' moves that had been done again elsewhere.** A platform would have let the other workers go. |
+
+- **Storage set the pace, and probably its slowest servers.** The servers carried 205 MB/s each, and workers' machines about 125, where their peaks were 370 and 390. The median move took 3.1 s, but a fifth took over 10 s, and those
+  were 59% of the moves' time. Every worker's machine had some. Each write is spread over about 15 of the 150 servers, and five of those were busy or withheld for 84 to 93% of the time. Requests were not timed by server, so that is not proved.
+- **Workers' machines were 38% busy.** A worker used 87 s of CPU, which is 1.7 µs for a row and tree. Coding and decoding rows took a fifth of its arithmetic, and all writes came to 93 bytes for a drawn row, against 102 without codes.
+- **The nodes are not the limit.** They were 31% busy, and a level's coordination took 0.22 s, against 1.09 in the first sitting.
+- **Storage nearly ran out.** Eight batches move for each of 21 holders, which is about 1 TB, and a server was down to 0.3 GiB.
+- **The progress line said "0 of 500 trees" until 137 s,** when about 200 had been grown, since the driver takes them in order. At 172 s it foresaw 575 more, where 111 were left.
+
+Even with no front and no tail, the steady part is 3.6 µs. So the target needs all of these: a front near its 5 s of work, storage that is as fast at its worst as at its median, and a shorter end. Or else fewer bytes.
+
+### 6,000 processes
+
+They were forked from one process for each machine, and had a `worker_memory` of 384 MiB, 3,616 files, and an allocator that returns memory at once. The fit took 208 s, and its 32 trees equal the first 32 of the night's, though the files, the memory and the layout all differed.
+
+- **The front took 114 s, in which a worker computed for under one.** It waited 63 s for others' tasks, and 33 s for the stages' terms. Those grow with the number of bundles, and every worker fetches all of them, so their bytes grow
+  with the square of the workers. The plan of the trees cost another 11 s. My servers had to take on 6,000 connections each meanwhile, which may be much of that time.
+- **A level's coordination** took 0.91 s at the median, 1.98 at p90 and 22 at most. The last chore of a level began after 0.95 s, and the totals came 0.19 s after its end.
+  The longest probably are the first levels, which wait for workers that are still loading their shares. Seven processes shared a core, and the nodes were 30% busy.
+- **Packs took 15 s each,** since each reads a range from all 250 shares. That made most of 3.7 million requests, which an object store would bill and limit.
+- The driver used 39 s of CPU and 895 MiB. Submitting the 6,000 calls took it about 12 s.
+
+## What to do next
+
+1. Give a worker only its own bundle's terms, and merge the categories' tallies and sums without barriers. The front took 30 s on 512 workers, 51 on 1,000 and 114 on 6,000.
+2. Let a run close without waiting for chores that are no longer wanted.
+3. Time requests by server, and try a real object store, before tuning the moves further.
+4. Count trees as they are reported, and not as the driver takes them.
+5. With many more workers than trees, use fewer and larger shares, or fewer workers.
+
+## What was not measured
+
+A real object store, launched workers, deaths, and a billion rows. No fit was repeated. The machines cost 739 core-hours with the rounds', of which 140 went in starting the last 425 and copying files to them.
