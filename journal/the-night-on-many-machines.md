@@ -17,7 +17,7 @@
 Workers ran four to a machine of 4 cores. Their processes started with the driver's clock, with nothing imported but the benchmark, and with loops compiled for x86-64-v3 as in the shipped image. Each is billed until the fit ends.
 No platform launched them, so its delay is not in the figures. A thread in each looked at its stacks every 50 to 500 ms.
 
-The machines were virtual, with AMD EPYC cores, and their network was a tunnel with a round trip of 2 to 3 ms. A machine's link peaked at about 330 MB/s for both directions together, and the tunnel's work counts as the machine's.
+The machines were virtual, with AMD EPYC cores, and their network was a tunnel with a round trip of 2 to 3 ms. A machine's link usually peaked at about 330 MB/s for both directions together, and in one run at 520, and the tunnel's work counts as the machine's.
 Every figure of a fit is from one run.
 
 ## Quality
