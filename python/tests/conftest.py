@@ -200,8 +200,9 @@ def in_teams(monkeypatch):
     """Has a forest by levels take every table for one that no worker can hold, with a top of several levels."""
     from muster._teams.plan import Layout
 
-    def small(binning, rows, *given, of=Layout.of):
-        return of(binning, rows, *given)._replace(shares=min(3, rows), places=1, pack_rows=max(2, rows // 6))
+    def small(binning, rows, workers, memory, of=Layout.of):
+        shares, layout = min(3, rows), of(binning, rows, workers, memory)
+        return layout._replace(shares=shares, places=min(shares, workers), pack_rows=max(2, rows // 6))
 
     monkeypatch.setattr("muster.sklearn._training.has_room", lambda *_: False)
     monkeypatch.setattr(Layout, "of", small)

@@ -6,7 +6,6 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
 from random import Random
 
 import fsspec
@@ -169,7 +168,7 @@ def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, ex
     def note(*arguments):
         names.append((moved := move(*arguments)).name)
         waiting.append(sum(path.name in names for path in tmp_path.glob("*/*")))
-        totals.extend(own.name for own in given if "count" in own.name and own.total(0, limit=0) is not None)
+        totals.extend(own.name for own in given if own.total(0, limit=0) is not None)
         return moved
 
     monkeypatch.setattr(subtrees, "move", note)
@@ -313,20 +312,14 @@ def test_a_chore_that_no_worker_survives_fails_the_fit_and_the_next_driver_tries
 
 
 def test_a_new_captain_repeats_no_chore_and_no_decision(run, lake, monkeypatch):
-    expected, post, lead = fitted(lake, trees=3), captains._Captain._post, captains._lead
+    expected, post = fitted(lake, trees=3), captains._Captain._post
     lay_out(monkeypatch, layout_of(2, batch=3))
 
     def leaving(*arguments):
         post(*arguments)
-        raise InterruptedError
-
-    def one_after_another(*arguments):
-        while True:
-            with suppress(InterruptedError):
-                return lead(*arguments)
+        raise members._Left
 
     monkeypatch.setattr(captains._Captain, "_post", leaving)
-    monkeypatch.setattr(captains, "_lead", one_after_another)
     decided = counted(monkeypatch, tops.Tops, "decide", lambda _, own, totals: totals.tobytes())
     done = counted(monkeypatch, chores.Chores, "do", lambda _, item: tuple(item))
     with on_threads() as night:
