@@ -58,10 +58,19 @@ final class Recovery {
                 state.term(),
                 inquirerLife,
                 log.last(),
-                state.standing().isIntact() && state.lacksSecondWitness() ? Trust.SUSPECT : state.standing(),
+                standingAsWitness(state),
                 state.committedMembership(),
                 log.membership());
         return LegacyForces.withoutUndoneMembers(recoveryResponse, log.last().term());
+    }
+
+    /** A folder that could not spare a voter for itself must not help another to, so it says no more than a copy would. */
+    private static Trust standingAsWitness(RaftState state) {
+        Trust standing = state.standing();
+        if (standing == Trust.SUSPECT && state.sharesWatermarks() && !state.host.mayRecoverUnaided(false)) {
+            return Trust.COPIED;
+        }
+        return standing.isIntact() && state.lacksSecondWitness() ? Trust.SUSPECT : standing;
     }
 
     /** One of five must still know after a crash that it is one of five, and so has to share its watermarks. */
@@ -194,9 +203,10 @@ final class Recovery {
     private static RecoveryResponse moreUseful(RecoveryResponse old, RecoveryResponse fresh) {
         int gain = fresh.standing().compareTo(old.standing());
         boolean isGone = fresh.standing() == Trust.LOST; // What it had can no longer be copied from it.
+        boolean isRefused = fresh.standing() == Trust.COPIED && old.standing() == Trust.SUSPECT;
         // A witness that had yet to apply its group's split had nothing to copy from.
         boolean isBetterTarget = fresh.last().isBefore(old.last()) || old.last().isBefore(LogPosition.BIRTH);
-        return isGone || gain > 0 || (gain == 0 && isBetterTarget) ? fresh : old;
+        return isGone || isRefused || gain > 0 || (gain == 0 && isBetterTarget) ? fresh : old;
     }
 
     private void copyFrom(int node) {
