@@ -43,9 +43,11 @@ class OldPairsOfFiveStoriesTest extends Story {
     @Test
     void aSnapshotThatWasRefusedDoesNotVouchForAnotherOnceItsRefuserIsGone() {
         forgetTwoCalls(Folder.SNAPSHOT, Folder.SNAPSHOT);
+        Cut apart = letAReachOnlyB();
         List.of(a, b).forEach(Machine::start);
         world.runFor(SECOND);
         a.cutPower();
+        apart.heal();
         c.start();
 
         assertThatAReadWaitsUntil(a::start);
