@@ -150,3 +150,48 @@ It is as strict as before, but for one thing: once a disk of five has been rolle
 That gives up a little more than it must, since a copied folder and most flipped bits give themselves away. `harmTwo` still draws such pairs. `OldFolders` keeps all its earlier endings.
 
 Its moves and copies are never clones of whole disks, so no seed could have found the history above. Only the stories guard it.
+
+## A third reading, by enumeration
+
+**Verdict: keep the rule, with one more fix** and narrower words in the manual. The second reading's fix is sound. With one wrong folder, nothing was found. The new fix is this reader's own, and only makes replicas wait for longer.
+
+### What was enumerated
+
+**A model of the rule,** written from `Recovery` and searched breadth first. Each of two nodes forks into a snapshot, a copy of its files or an empty folder. Its original stops with a ticket, or goes on running, and may then restart, reboot or vanish.
+Any process may go unheard at any step. One call is acknowledged step by step, and the search looks for three trusted processes that elect a primary without it. A pair has up to 19 million states.
+
+| Wrong folders | Any node may be silent | The three right nodes answer |
+|---|---|---|
+| One, of any kind | Safe | Safe |
+| Two, of which one is empty | Safe | Safe |
+| Two copies of files, or two nodes that both stopped with tickets | Safe | Safe |
+| A snapshot and a copy of files | Safe, unless the copy counted by a ticket and its original starts | Safe |
+| Two snapshots or clones otherwise | **Unsafe** | Safe |
+
+The model loses a call with one wrong folder if votes and acknowledgements carry no watermarks, or if one answer is enough for a mark. So it can fail.
+It leaves much out: changes of membership, splits, the numbers of epochs, refusals for writes within an epoch, and a recovery whose answers arrive at different times. Those rest on the arguments above.
+Restarts and reboots of the right nodes, and folders that start over, made it too large. They were searched only for one snapshot.
+
+**The real nodes, in the simulator.** Three of five confirm a call. Each of the five then stays up, restarts, reboots, dies, moves, or comes back empty, on a snapshot or on an old copy.
+That makes 2,940 cases with at most two wrong folders and two dead nodes. Six gave a wrong answer, and all six were two snapshots beside a dead third node. With one wrong folder and no dead or moved node, every case served.
+
+### Found
+
+1. **A refused snapshot still vouched for another.** At three replicas, two wrong folders are harmless if one is known to be old. At five, A refused B and then died, B answered C as any rebooted folder does, and C spared A.
+   A counter went from 4 back to 2. Neither enumeration could see it. It came from writing down what "known to be old" means for five.
+   A witness in doubt now answers as a copy would, until it could spare a voter itself: it has listened for 1.5 s, and nobody refuses it. A later refusal takes its answer back.
+   Three stories in `OldPairsOfFiveStoriesTest` gave the wrong count without that. The price is that a replica may wait 1.5 s from its witnesses' start, and not only from its own.
+2. **The manual's impossible cases were too few.** These histories lose a call in the simulator, and each looks exactly like one that the manual promises to serve, so the words have changed.
+
+   | History | What it looks like |
+   |---|---|
+   | A copy counts by its ticket beside two dead nodes. Its original then starts beside a snapshot and those two. | A power cut after which one node stays down |
+   | Of two cloned nodes, only one keeps running. The other's original restarts beside it and the third. | One restart beside two dead nodes |
+   | Two disks go back in a power cut, as ones that report a sync without doing it would, and the third node boots 3 s late. | A power cut after which one node stays down |
+
+3. **`trust-disk` is needed more often than the manual said:** for a reboot or a move beside two dead nodes, and for a move together with a reboot or a second move beside one.
+
+### What five replicas give up
+
+- Machines seldom boot within 1.5 s of each other, so a voter is spared after most power cuts, and not only when one stays down. Waiting half a minute would shrink that window, and delay only the cuts after which a node does stay down. It was not tried.
+- If one of three zones is dead, three replicas serve through a restart of all processes in a second zone. Five may have two replicas in each of those zones, and then wait for `trust-disk`.
