@@ -191,6 +191,8 @@ That makes 2,940 cases with at most two wrong folders and two dead nodes. Six ga
 
 3. **`trust-disk` is needed more often than the manual said:** for a reboot or a move beside two dead nodes, and for a move together with a reboot or a second move beside one.
 
+With the fix, all 2,940 cases ended as before. Over 500 fresh seeds that draw five replicas passed before it, from 3260000000 on, and over 600 with it, from 3260100000 on.
+
 ### What five replicas give up
 
 - Machines seldom boot within 1.5 s of each other, so a voter is spared after most power cuts, and not only when one stays down. Waiting half a minute would shrink that window, and delay only the cuts after which a node does stay down. It was not tried.
