@@ -82,6 +82,7 @@ Eight workers of 2 GiB on one machine grew 112 trees on 8 million rows, with lin
 | Workers live 60 s, each is killed sooner with a chance of a tenth, and a node is killed at 120 s | 366 | 58; 3 | 0bf2e2be |
 
 That is 1.17 times as long, with the first version. A replacement loads one share, and nobody waits for it while the share has another holder.
+The last version, with 120 trees, gave one model in 512 s undisturbed and in 409 s under that churn. Other tests shared the cores, most of all in the first run, so those times give no ratio.
 
 ## Fewer bytes, which mostly failed
 
