@@ -209,6 +209,20 @@ def test_a_worker_that_is_stuck_in_a_chore_holds_up_only_that_tree(run, lake, ex
         assert fitted(lake, night) == expected
 
 
+def test_progress_counts_the_trees_behind_one_that_is_late(run, lake, expected, monkeypatch):
+    lay_out(monkeypatch, layout_of(2, places=2, holders=2, at_once=2))
+    report = Board.report
+
+    def first_one_last(board, tree, *rest):
+        if tree == 0:
+            eventually(lambda: night._record.fit.trees_done == 5)
+        return report(board, tree, *rest)
+
+    monkeypatch.setattr(Board, "report", first_one_last)
+    with on_threads(4) as night:
+        assert fitted(lake, night) == expected
+
+
 @pytest.mark.parametrize("holders", [1, 2])
 @pytest.mark.parametrize("step", [(tops.Census, "sums_in"), (subtrees, "move"), (subtrees, "grow")])
 def test_another_does_a_chore_whose_worker_stays_stuck(run, lake, monkeypatch, step, holders):

@@ -55,6 +55,8 @@ class Job(Staff):
         #: By seat: its call, and the size of the job's map by then, which grows with the work done.
         self._calls: dict[int, tuple[Future[None], int]] = {}
         self._unfinished: Order | None = None
+        #: Is told how many of a stage's results are there, also those behind one that is lacking.
+        self.on_results: Callable[[int], object] = bool
 
     def __enter__(self) -> Job:
         self._run.executor._require_open()
@@ -217,6 +219,7 @@ class Job(Staff):
         """Up to the first that is lacking."""
         after = order.key_of(read - 1) if read else f"{order.name}:"
         keys = patiently(self.map.keys, after, _RESULTS_AT_ONCE) if read < order.results else []
+        self.on_results(read + sum(key.startswith(f"{order.name}:") for key in keys))
         count = sum(key == order.key_of(task) for task, key in enumerate(keys, read))
         return list(patiently(self.map.page, after, count).entries.values()) if count else []
 

@@ -30,6 +30,11 @@ class FitProgress:
         self._times.append(time.monotonic())
         self.trees_done += 1
 
+    def reach(self, trees: int) -> None:
+        """At least so many are grown."""
+        while self.phase == _GROWING and self.trees_done < min(trees, self.trees):
+            self.add_tree()
+
     def seconds_left(self, inherited: int = 0) -> float | None:
         """By the pace from the last inherited tree to the latest. None before that, and once the estimate runs out."""
         done = len(self._times) - 1

@@ -176,7 +176,7 @@ class Training(ExitStack):
             for tree in trees:
                 found.append(tree)
                 bar.update()
-                self.progress.add_tree()
+                self.progress.reach(len(found))
         return found
 
     def _whole(self) -> Iterator[Any]:
@@ -279,6 +279,8 @@ class Training(ExitStack):
 
     def _grown(self, binning: Binning) -> Iterator[Parcel]:
         """Both ways give the same trees."""
+        if isinstance(self._staff, Job):
+            self._staff.on_results = self.progress.reach
         if not self._fits(binning.row_bytes):
             from .._teams.leading import grow_in_teams
 
