@@ -193,6 +193,9 @@ That makes 2,940 cases with at most two wrong folders and two dead nodes. Six ga
 
 With the fix, all 2,940 cases ended as before. Over 500 fresh seeds that draw five replicas passed before it, from 3260000000 on, and over 600 with it, from 3260100000 on.
 
+**The power cut on nine real nodes has not been seen to pass with the fix.** On two busy cores it failed once: no counter answered in 61 s, and `status` took several running nodes for dead. Its logs were not kept, so starvation is only a guess.
+A second run, to get logs, spent three minutes before the cut and was stopped just after it. By then seven of the eight nodes had said that most groups were in reach again, about 2 s after they began to listen.
+
 ### What five replicas give up
 
 - Machines seldom boot within 1.5 s of each other, so a voter is spared after most power cuts, and not only when one stays down. Waiting half a minute would shrink that window, and delay only the cuts after which a node does stay down. It was not tried.
