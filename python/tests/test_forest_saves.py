@@ -151,6 +151,8 @@ def test_a_large_model_notices_that_its_file_has_been_replaced(tmp_path, monkeyp
 def test_a_failed_save_leaves_the_earlier_model(place, request, monkeypatch):
     folder = request.getfixturevalue(place)
     classifier().save(f"{folder}/model")
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job ignores it.
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, before))
     with monkeypatch.context() as patch:
         patch.setattr(Tree, "to_bytes", lambda _: signal.raise_signal(signal.SIGINT))
         with pytest.raises(KeyboardInterrupt):
