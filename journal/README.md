@@ -70,14 +70,9 @@ bug whose cause teaches something, and an index by cause.
 - [A fit as stages of tasks, in one long call for each worker](forest-stages.md)
 - [Teams and subtrees, for tables that no worker holds](forest-teams.md)
 - [Forests on many machines](forests-on-many-machines.md)
-- [A manual that can be read, and a reference that stays current](manual.md)
-- [A newcomer reads the manual](a-newcomer-reads-the-manual.md)
 - [Weights, telling categories, extra trees and warm starts](forest-batches-and-extra-trees.md)
 - [Chores in queues, in place of teams in step](forest-chores.md)
-- [Light rounds](light-rounds.md)
-- [Rounds on many machines](rounds-on-many-machines.md)
 - [After the fit: predicting, scoring files and saving](serving-forests.md)
-- [What the slowest rounds wait for](slowest-rounds.md)
 - [The night on many machines](the-night-on-many-machines.md)
 
 ## Small calls and rounds
@@ -96,6 +91,9 @@ bug whose cause teaches something, and an index by cause.
 - [What sets the pace of a small round](pace-of-a-small-round.md)
 - [What stands between the round and its limits](limits-of-the-round.md)
 - [Direct connections](direct-connections.md)
+- [Light rounds](light-rounds.md)
+- [Rounds on many machines](rounds-on-many-machines.md)
+- [What the slowest rounds wait for](slowest-rounds.md)
 
 ## Large values
 
@@ -221,3 +219,5 @@ bug whose cause teaches something, and an index by cause.
 - [The layout of the code and the manual](layout.md)
 - [The size of the product](size.md)
 - [Where the manual of 0.3.0 disagreed with itself](disagreements.md)
+- [A manual that can be read, and a reference that stays current](manual.md)
+- [A newcomer reads the manual](a-newcomer-reads-the-manual.md)

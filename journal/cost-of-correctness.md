@@ -40,7 +40,7 @@ The last two columns had a quiet host, and are the manual's. A round's median is
 
 ## A forest by levels
 
-The forest and method are those of [Performance](../docs/performance.md#forests), on a quiet host. Figures are seconds, and each cluster grew the forest twice.
+The forest and method are those of [0.5.0's figures](measurements.md#forests-of-050), on a quiet host. Figures are seconds, and each cluster grew the forest twice.
 
 | | 31de2fe4 | 04da412d |
 |---|---|---|

@@ -516,3 +516,65 @@ The first four rows' p99 is 1.2, 1.7, 1.5 and 1.0 times their median: the second
 | Cores for 3,000 waiting Python workers, one run | Nodes 0.34, workers 0.34 | | 0.13 and 0.22: **missed** |
 
 Worst waits are under `mix --rate 150000 --parked 6000`. The counter row is from an earlier build.
+
+## Release 0.6.0
+
+| Milliseconds | Release 0.6.0 | Release 0.5.0 |
+|---|---|---|
+| `round --values double --bytes 4096`: median | 51 (50-51) | 54 (51-55) |
+| Its p99 | 105 (101-112) | 85 (77-88) |
+| `mix --rate 300000`: median | 6.1 (5.9-6.1) | 5.5 (5.1-7.7) |
+| Its p99 | 16 (16-17) | 14 (12-29) |
+
+The host was busy in one of 0.5.0's three runs.
+
+| Seconds for the [forest below](#forests-of-050), on nodes that have run one | Release 0.6.0 | Release 0.5.0 |
+|---|---|---|
+| A million rows, by levels | 8.2 (8.1-8.4) | 7.9 (7.8-8.4) |
+| By `muster.sklearn`'s levels | 5.0 (4.7-5.3) | 4.9 (4.3-4.9) |
+
+The figures below were taken with 0.5.0, in another sitting.
+
+## Forests of 0.5.0
+
+The forest has 32 trees of depth 12. Its eight workers share eight cores with the nodes. In the first two rows, both systems run the same arithmetic.
+
+| Seconds | Fresh nodes | Nodes that have run a forest | Release 0.4.0 | Peer |
+|---|---|---|---|---|
+| A million rows, by levels | 8.6 (8.4-9.2) | 7.9 (7.8-7.9) | 22 (21-27) | Ray **7.4** (6.9-8.2) |
+| `letters`, with 26 classes | 5.2 (5.2-5.4) | 4.9 (4.6-4.9) | | Ray 5.9 (5.8-6.6) |
+| A million rows, by [`muster.sklearn`](../docs/forests.md)'s levels in release 0.5.0, with 32 bins | | 4.5 (4.3-5.8) | | |
+| By whole trees, in another sitting | | 35.2 (34.7-36.8) | | scikit-learn **34.0** (32.2-35.4) |
+
+```mermaid
+xychart-beta
+  title "A million rows on fresh nodes, in seconds"
+  x-axis [Muster, "0.4.0", Ray]
+  y-axis 0 --> 22
+  bar [8.6, 22, 7.4]
+```
+
+In another sitting, the million rows took Dask 23 s (20-26), and XGBoost's forest 10.2 (9.6-13.7). On small data, starting the workers
+makes whole trees one to three seconds slower than scikit-learn.
+
+## Rounds of 0.5.0
+
+In a [round](../testing/bench/README.md#workloads), every worker claims an index in a trip of its own, merges two histograms of doubles, meets the others
+and reads a total. The floor is an unreplicated server with no disk, under the same load generator.
+
+| Median ms, 8 s after the start | Muster | Release 0.4.0 | Floor | Target |
+|---|---|---|---|---|
+| 4 KiB | 64 (64-68) | 76 (75-83) | 21 (20-22) | 1.6 times the floor: **missed** |
+| 32 KiB | 126 (123-139) | 160 (158-339) | 45 (44-47) | 1.6 times the floor: **missed** |
+| 256 KiB | 659 (652-712) | 1,408 (1,406-1,754) | 338, in another sitting | 1.5 times the floor: **missed** |
+
+## Small calls of 0.5.0
+
+| | Muster | Release 0.4.0 |
+|---|---|---|
+| `hot`, thousands of calls a second | 466 (444-486) | 483 (447-490) |
+| `spread`, the same | 422 (386-447) | 471 (470-492) |
+| One caller's median, ms | 0.67 (0.57-0.68) | 0.62 (0.57-0.64) |
+| `churn`'s median, ms | 1.24 (1.22-1.31) | 1.14 (1.12-1.15) |
+| `mix` at 300,000 a second: median, ms | 8.7 (6.9-11.0) | 4.9 (4.8-5.6) |
+| Its p99, whose target of 10 is **missed** | 32 (31-50) | 20 (15-21) |

@@ -36,5 +36,5 @@ the p99 of the quiet runs, and costs `spread` about 7%. So only local nodes that
 
 ## The gain did not repeat
 
-With that change, c8eda8db had a p99 of 31, 50 and 32 ms in the [manual's sitting](../docs/performance.md#small-calls), against 0.4.0's 20, 21 and 15. Its `spread` was a tenth slower.
+With that change, c8eda8db had a p99 of 31, 50 and 32 ms in the [manual's sitting](measurements.md#small-calls-of-050), against 0.4.0's 20, 21 and 15. Its `spread` was a tenth slower.
 The host was busier than in the quiet runs above. We do not know whether the host, the flag or another change since 7caae260 is to blame.
