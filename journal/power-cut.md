@@ -200,3 +200,6 @@ A second run, to get logs, spent three minutes before the cut and was stopped ju
 
 - Machines seldom boot within 1.5 s of each other, so a voter is spared after most power cuts, and not only when one stays down. Waiting half a minute would shrink that window, and delay only the cuts after which a node does stay down. It was not tried.
 - If one of three zones is dead, three replicas serve through a restart of all processes in a second zone. Five may have two replicas in each of those zones, and then wait for `trust-disk`.
+
+The last fix was then read by someone who had not written it. It only ever lowers a witness's standing, and only above three seats. With it, on twelve cores, nine real nodes lost power and eight came back:
+all 96 counters answered after 5 s.
