@@ -112,6 +112,17 @@ class Lots(NamedTuple):
                 drawn[own] *= (scramble(~tickets) >> 11) < chances * 2.0**53
         return drawn
 
+    def draws_by_loop(self, seed: int) -> Array:
+        """The same, in a fraction of the time for most tables. Only a process that has the loops should pay for one."""
+        from .loops import sweeps
+
+        if self.chances is not None or self.share != 1:
+            return self.draws(seed)
+        drawn, salt = numpy.zeros(len(self.tickets), numpy.uint8), scramble(numpy.array([seed], numpy.uint64))
+        for copy in range(self.copies.max(initial=0)):
+            sweeps.add_draws(self.tickets, self.copies, copy, salt[0], _POISSON, drawn)
+        return drawn
+
     def weight_of_a_copy(self, weights: Array | None) -> Array:
         shares = numpy.ones(len(self.copies)) if weights is None else weights / numpy.maximum(self.copies, 1)
         return shares if self.chances is None else shares / self.chances

@@ -46,6 +46,7 @@ def _load_teams_loops(binning: Binning) -> None:
     layout, found = (none, none.reshape(0, 4)), none.reshape(0, histograms.SUMS)
     cells, places, room = share.bins[:0].ravel(), none.astype(numpy.int32), sweeps.Room.of(1, 1)
     outline = places.reshape(0, 4), none, binning.columns
+    share.lots.draws_by_loop(0)
     sweeps.add_rows((cells, cells, share.classes, share.amounts), outline, layout, rule, room, none)
     sweeps.find_places(cells, cells, outline, room, places, none)
     sweeps.deal_rows((share.bins,) * 4, places, none, share.bins)

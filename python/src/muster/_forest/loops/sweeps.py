@@ -38,6 +38,20 @@ class Room(NamedTuple):
 
 
 @inlined
+def _draws_of(ticket: Any, poisson: Array) -> Any:
+    """The ticket is scrambled as in rows.py, but for a last step that leaves the highest bits alone."""
+    lot = ticket * uint64(0x9E3779B97F4A7C15)
+    return poisson[(lot ^ lot >> uint64(32)) * uint64(0xD6E8FEB86659FD93) >> uint64(52)]
+
+
+@compiled
+def add_draws(tickets: Array, copies: Array, copy: int, salt: Any, poisson: Array, out: Array) -> None:
+    """How often a tree draws that copy of each row."""
+    for row in range(uint64(len(out))):
+        out[row] += _draws_of(tickets[row] + salt + uint64(copy), poisson) * (copies[row] > copy)
+
+
+@inlined
 def _bin_at(cells: Array, at: int, is_wide: bool) -> Any:
     return int64(cells[uint64(at)]) | int64(cells[uint64(at + 1)]) << 8 if is_wide else int64(cells[uint64(at)])
 
