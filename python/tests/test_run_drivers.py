@@ -894,6 +894,50 @@ def test_nor_does_a_private_copy_hide_that_edit(name, tmp_path, monkeypatch):
     assert "reload the module" in refusal
 
 
+def test_only_a_program_that_uses_runs_has_its_loader_patched():
+    program = """
+from importlib.machinery import SourceFileLoader
+plain = dict(vars(SourceFileLoader))
+import muster
+print(vars(SourceFileLoader) == plain, muster.Run and vars(SourceFileLoader) == plain)
+"""
+    assert output_of(python("-c", program)) == "True False\n"
+
+
+BEFORE_RUN_IS_NAMED = f"""{LOAD}
+import sys, time
+path = pathlib.Path("pricing.py").absolute()
+source = path.read_text()
+def edit(price):
+    time.sleep(0.02)
+    path.write_text(source.replace("1", str(price)))
+exec(sys.argv[2])
+import muster
+with muster.Run(sys.argv[1], workers=1) as run:
+    print(outcome(run, lambda: __import__("pricing").PRICE))
+"""
+PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.modules[__name__] = Pricing()"
+
+
+@pytest.mark.parametrize(
+    ("source", "steps", "outcome"),
+    [
+        (PLAIN, "import muster; edit(20); import pricing", "20"),
+        (PLAIN, "import muster, pricing; edit(20)", "ImportError"),
+        (PLAIN, "import muster, pricing as p; edit(20); p.__spec__.loader.exec_module(p); edit(1)", "ImportError"),
+        (PLAIN, "import muster; load('pricing', path); edit(20)", "ImportError"),
+        (REPLACED, "import muster, pricing; edit(20)", "ImportError"),
+        (REPLACED, "import muster; load('pricing', path); edit(20)", "ImportError"),
+        (REPLACED, "import pricing; edit(20)", "ImportError"),
+        (REPLACED, "import pricing", "1"),
+    ],
+)
+def test_no_edit_is_missed_before_the_program_names_run(name, tmp_path, monkeypatch, source, steps, outcome):
+    (tmp_path / "pricing.py").write_text(source)
+    monkeypatch.chdir(tmp_path)
+    assert output_of(python("-B", "-c", BEFORE_RUN_IS_NAMED, name, steps)).strip() == outcome
+
+
 def test_a_module_that_its_process_wrote_before_python_started_is_trusted(name, tmp_path, monkeypatch):
     """A shell that fetches a program often becomes its interpreter."""
     installed = tmp_path / "installed"

@@ -9,23 +9,20 @@ import os
 import sys
 import uuid
 import zlib
-from contextlib import suppress
 from functools import cached_property, lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec, PathFinder
 from operator import is_
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from .._import_witness import digest_on_disk, digest_when_loaded, installation_of, is_standard, spec_of, witnessed
+from .._import_witness import digest_on_disk, installation_of, is_standard, time_of_change, witnessed
 from .._release import RELEASE
 from .import_times import earliest_import_of
+from .load_witness import DOUBTFUL, DOUBTFUL_HERE, digest_when_loaded, spec_of
 from .pickling import digest_of
 
 #: For an installed file that changed about when it was imported.
 _UNKNOWN = "unknown"
-#: Begins the digest of a version that cannot be told, and so equals no other process's.
-_DOUBTFUL = "doubtful-"
-_PROCESS = uuid.uuid4().hex
 
 #: The digests of the modules whose imports were not witnessed, from when they were first seen.
 _seen: dict[str, tuple[ModuleSpec, str | None]] = {}
@@ -40,7 +37,7 @@ class Module(NamedTuple):
     path: str
 
     def is_doubtful(self) -> bool:
-        return self.digest.startswith(_DOUBTFUL)
+        return self.digest.startswith(DOUBTFUL)
 
 
 class Code:
@@ -127,7 +124,7 @@ class Imports:
         if "IPython.extensions.autoreload" not in sys.modules or self._with_installed:
             return code
         patched = {
-            spec.name: module._replace(digest=_DOUBTFUL + _PROCESS)
+            spec.name: module._replace(digest=DOUBTFUL_HERE)
             for spec in self._latest[2]
             if (module := code.modules.get(spec.name)) and digest_on_disk(spec) != module.digest
         }
@@ -157,7 +154,7 @@ class Imports:
 
 
 def note_done_without(spec: ModuleSpec) -> None:
-    _done_without[spec.name] = Module(_DOUBTFUL + uuid.uuid4().hex, "", str(spec.origin))
+    _done_without[spec.name] = Module(DOUBTFUL + uuid.uuid4().hex, "", str(spec.origin))
 
 
 def current_folders() -> list[bytes]:
@@ -222,13 +219,11 @@ def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | No
         seen, digest = known.get(spec.name, (None, None))
         if seen is spec:
             return digest
-    digest = digest_on_disk(spec)
-    with suppress(OSError):  # It may be in an archive.
-        changed_at = os.stat(str(spec.origin)).st_ctime
-        if installation_of(spec):
-            digest = _UNKNOWN if changed_at > imported_since else digest
-        elif changed_at > earliest_import_of(spec.name):
-            digest = _DOUBTFUL + _PROCESS
+    digest, changed_at = digest_on_disk(spec), time_of_change(spec)
+    if installation_of(spec):
+        digest = _UNKNOWN if changed_at > imported_since else digest
+    elif changed_at > earliest_import_of(spec.name):
+        digest = DOUBTFUL_HERE
     _seen[spec.name] = spec, digest
     return digest
 
