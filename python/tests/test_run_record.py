@@ -140,6 +140,20 @@ def test_a_program_with_no_block_has_failed_if_its_exit_status_says_so(name, end
         assert successor._record._report()["drivers"] == (2 if state == "failed" else 1)
 
 
+@pytest.mark.parametrize(
+    ("ending", "state"),
+    [
+        ("return 'the input is missing'", "failed"),
+        ("with contextlib.suppress(SystemExit): sys.exit(1)\n  raise SystemExit", "finished"),
+        ("threading.Thread(target=sys.exit, args=[1]).start(); time.sleep(0.1); raise SystemExit", "finished"),
+    ],
+)
+def test_and_so_it_has_by_sys_exit_on_a_python_without_monitoring(name, ending, state):
+    opening = "import contextlib, sys, threading, time, muster\nvars(sys).pop('monitoring', None)"
+    driver(f"{opening}\ndef main():\n  muster.Run({name!r}, 0)\n  {ending}\nstatus = main()\nsys.exit(status)")
+    assert record_of(name)["state"] == state
+
+
 def test_an_outage_counts_in_the_workers_seconds_and_a_calls_age(doomed_cluster):
     with muster.Run("night", 1, cluster=doomed_cluster.nodes) as night:
         night.executor.submit(time.sleep, 600)

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import sys
 import threading
+from functools import wraps
 from types import CodeType
-from typing import Any
+from typing import Any, Callable, NoReturn
 
 #: Python has it from 3.12 on.
 _monitoring: Any = getattr(sys, "monitoring", None)
@@ -13,8 +14,22 @@ _monitoring: Any = getattr(sys, "monitoring", None)
 _TOOLS = (4, 3)
 
 
+class _Mark:
+    """Lives as long as one `SystemExit`. If that has ended the program, Python frees it from outside any frame."""
+
+    def __init__(self, code: object, note: Callable[[SystemExit], None]) -> None:
+        self._code, self._note = code, note
+
+    def __del__(self) -> None:
+        if sys._getframe().f_back is None:
+            self._note(SystemExit(self._code))
+
+
 class ExitWatch:
-    """It costs a call for each frame that an exception leaves, so it runs only while some run has no `with` block."""
+    """It costs a call for each frame that an exception leaves, so it runs only while some run has no `with` block.
+
+    Before Python 3.12 only tracing, which slows the whole program, shows exceptions. There it wraps `sys.exit`.
+    """
 
     def __init__(self) -> None:
         self._runs: set[int] = set()
@@ -22,6 +37,7 @@ class ExitWatch:
         self._tool: int | None = None
         self._outermost: CodeType | None = None
         self._exit: SystemExit | None = None
+        self._plain_exit: Callable[..., NoReturn] | None = None
 
     def error(self) -> BaseException | None:
         """What has ended the program, if anything has."""
@@ -30,6 +46,8 @@ class ExitWatch:
     def begin_for(self, run: object) -> None:
         with self._lock:
             self._runs.add(id(run))
+            if _monitoring is None and self._plain_exit is None:
+                self._plain_exit, sys.exit = sys.exit, self._marking(sys.exit)
             if _monitoring is None or self._tool is not None:
                 return
             frame = sys._current_frames().get(threading.main_thread().ident or 0)
@@ -48,6 +66,25 @@ class ExitWatch:
                 _monitoring.set_events(self._tool, 0)
                 _monitoring.free_tool_id(self._tool)
                 self._tool = None
+            if not self._runs and (plain := self._plain_exit) is not None:
+                if getattr(sys.exit, "__wrapped__", None) is plain:  # Or the program has put its own there.
+                    vars(sys)["exit"] = plain
+                self._plain_exit = None
+
+    def _marking(self, plain: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
+        @wraps(plain)
+        def marking_exit(*status: object) -> NoReturn:
+            try:
+                plain(*status)
+            except SystemExit as error:
+                if threading.current_thread() is threading.main_thread():
+                    vars(error)["_muster_mark"] = _Mark(error.code, self._note)
+                raise
+
+        return marking_exit
+
+    def _note(self, error: SystemExit) -> None:
+        self._exit = error
 
     def _on_unwind(self, code: CodeType, _offset: int, error: BaseException) -> None:
         if code is self._outermost and isinstance(error, SystemExit):
