@@ -51,7 +51,10 @@ class Launcher(ABC):
     looks_by_starting_one = False
 
     def expect(self, launches: int) -> None:  # noqa: B027
-        """About so many are to be asked for soon."""
+        """Comes before each wave of calls of `start`, and says about how many workers the run will ask for soon.
+
+        A launcher may use it to get ready, as Lambda's does by starting helper processes. It must return quickly.
+        """
 
     @abstractmethod
     def start(self, event: Event, request: str, count: int) -> None:
