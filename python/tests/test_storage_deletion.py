@@ -27,3 +27,22 @@ def test_a_file_that_another_process_deletes_first_fails_nothing(tmp_path, monke
         else:
             storage.delete(folder, "a")
     assert sorted(path.name for path in tmp_path.rglob("*")) == ([] if whole else ["b", "c", "run"])
+
+
+def test_reading_or_deleting_an_object_takes_one_request(s3, monkeypatch):
+    from s3fs import S3FileSystem
+
+    def counted(files, method, *arguments, plain=S3FileSystem._call_s3, **options):
+        requests.append(method)
+        return plain(files, method, *arguments, **options)
+
+    folder, requests = f"{s3}/run", []
+    for name in "", "rows":
+        storage.write(folder, f"part-{name}", memoryview(name.encode()))
+    monkeypatch.setattr(S3FileSystem, "_call_s3", counted)
+    assert [storage.read(folder, "part-"), storage.read(folder, "part-rows")] == [b"", b"rows"]
+    for _ in range(2):
+        storage.delete(folder, "part-rows")
+    assert requests == ["get_object"] * 2 + ["delete_object"] * 2
+    with pytest.raises(FileNotFoundError):
+        storage.read(folder, "part-rows")

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import hashlib
+import inspect
 import os
 from contextlib import suppress
+from functools import cache
 from typing import Any
 
 from .._namespaces import Namespace
@@ -33,7 +35,7 @@ def write(folder: str, name: str, data: memoryview) -> None:
 
 def read(folder: str, name: str, start: int | None = None, end: int | None = None) -> bytes:
     files, path = _locate(folder)
-    return bytes(files.cat_file(f"{path}/{name}", start=start, end=end))
+    return bytes(files.cat_file(f"{path}/{name}", start=start, end=end, **_for_one_request(files.__class__)))
 
 
 def read_into(data: memoryview, folder: str, name: str) -> None:
@@ -53,7 +55,7 @@ def copy(folder: str, other_folder: str, name: str) -> None:
 def delete(folder: str, name: str) -> None:
     files, path = _locate(folder)
     with suppress(FileNotFoundError):  # The driver may be deleting the whole folder.
-        if files.exists(f"{path}/{name}"):
+        if _has_buckets(files) or files.exists(f"{path}/{name}"):
             files.rm_file(f"{path}/{name}")
 
 
@@ -74,6 +76,13 @@ def _locate(folder: str) -> tuple[Any, str]:
     files, path = fsspec.url_to_fs(url)
     files.invalidate_cache()  # Other processes write there too.
     return files, f"{path.rstrip('/')}/{name}" if path else name
+
+
+@cache
+def _for_one_request(kind: type) -> dict[str, int]:
+    """Otherwise s3fs first asks for each file's size, to see whether to fetch it in pieces side by side."""
+    fetch = getattr(kind, "_cat_file", None)
+    return {"max_concurrency": 1} if fetch and "max_concurrency" in inspect.signature(fetch).parameters else {}
 
 
 def _has_buckets(files: Any) -> bool:
