@@ -89,11 +89,11 @@ def test_a_worker_fetches_a_categorys_values_again_only_if_it_does_not_hold_its_
     assert sum(fetched) == 1 + 1 + (not has_room)  # The driver's tally, the sums' terms, and then once at most.
 
 
-def test_workers_load_their_loops_after_the_last_merge_while_the_driver_is_busy(monkeypatch):
+def test_threads_merge_their_results_in_rounds(monkeypatch):
     here = staff.Here(1)
-    stages = counted(monkeypatch, here, "parcels", lambda stage: (len(stage.items), stage.then))
-    assert here.merged(staff.Stage("", lambda _desk, _terms, item: item, None, range(300), then=bool), sum) == 44850
-    assert list(stages) == [(300, None), (19, None), (2, bool)]
+    stages = counted(monkeypatch, here, "parcels", lambda stage: len(stage.items))
+    assert here.merged(staff.Stage("", lambda _desk, _terms, item: item, None, range(300)), sum) == 44850
+    assert list(stages) == [300, 19, 2]
 
 
 def fail(shift, order):

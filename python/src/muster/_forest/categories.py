@@ -101,7 +101,7 @@ def orders_of(
 
     def tally(among: Sequence[Any] | None) -> list[Tally]:
         name = f"{'tally' if among is None else 'recount'}-{key}"
-        tallies, found = staff.merged(Stage(name, _tally, (among, names), bundles, seats), _together)
+        tallies, found = staff.merged(Stage.over_bundles(name, _tally, (among, names), bundles, seats), _together)
         repeats.extend(filter(None, [found]))
         return tallies
 
@@ -122,7 +122,7 @@ def orders_of(
         Scale(classes, table.weighted_count, table.total_weight, lowest, highest),
         [k.values for k in kept],
     )
-    stage = Stage(f"sums-{key}", _sum, (key, values, scale, list(names), has_copies), bundles, seats)
+    stage = Stage.over_bundles(f"sums-{key}", _sum, (key, values, scale, list(names), has_copies), bundles, seats)
     sums: list[Sums] = staff.merged(stage, sums_together)
     unweighted = dict(enumerate(sums[len(values) :]))
     orders = on_columns(lambda k: Order.of(values[k], sums[k], scale, unweighted.get(k), has_copies), range(len(kept)))

@@ -133,7 +133,7 @@ class Census:
     ) -> None:
         self._staff, self._seats = staff, seats
         groups = _bundled(pieces, staff.size, staff.memory)
-        stage = Stage(f"census-{os.urandom(6).hex()}", _count, table, groups, seats, meanwhile=meanwhile)
+        stage = Stage.over_bundles(f"census-{os.urandom(6).hex()}", _count, table, groups, seats, meanwhile=meanwhile)
         by_group: list[list[Found]] = list(staff.results(stage))
         found = [each for group in by_group for each in group]
         if not found:
@@ -176,7 +176,8 @@ class Census:
 
     def _over_bundles(self, name: str, body: Callable[[Desk, Any, FileBundle], Any], terms: object) -> Iterator[Any]:
         bundles = [bundle._replace(orders=None) for bundle in self.bundles]
-        return self._staff.results(Stage(f"{name}-{key_of(self.digest, bundles)}", body, terms, bundles, self._seats))
+        name = f"{name}-{key_of(self.digest, bundles)}"
+        return self._staff.results(Stage.over_bundles(name, body, terms, bundles, self._seats))
 
 
 def _class_totals(desk: Desk, classes: int, bundle: FileBundle) -> Array:
@@ -204,12 +205,14 @@ def _bundled(pieces: Sequence[Piece], workers: int, memory: int) -> list[list[Pi
 def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> list[Found]:
     found = []
     for piece in pieces:
+        desk.check()
         if reading := Reading.of(table, piece):
             found.append(Found(piece, reading.held_at(desk), reading.labels, Summary.of(reading.rows)))
     return found
 
 
 def _read_again(desk: Desk, table: Table, piece: Piece, digest: bytes) -> Reading:
+    desk.check()
     reading = Reading.of(table, piece)
     if reading is None or reading.held_at(desk) != digest:
         raise ValueError(f"{piece} has changed during the training")

@@ -73,7 +73,7 @@ class Front(NamedTuple):
         return Front(summary, hashlib.sha256(b"".join(digests)).hexdigest()[:24], bundles)
 
     def survey(self, staff: Staff, recipe: Recipe) -> Survey:
-        stage = Stage(
+        stage = Stage.over_bundles(
             self._name("survey"), _survey, (self.summary, recipe), self.bundles, self.seats, then=load_growing_loops
         )
         survey: Survey | None = staff.merged(stage, _together)
@@ -82,11 +82,8 @@ class Front(NamedTuple):
 
     def parts(self, staff: Staff, binning: Binning, with_targets: bool) -> list[Part]:
         terms = self.summary, binning, with_targets
-        return [
-            part
-            for own in staff.results(Stage(self._name("bin"), _bin, terms, self.bundles, self.seats))
-            for part in own
-        ]
+        stage = Stage.over_bundles(self._name("bin"), _bin, terms, self.bundles, self.seats)
+        return [part for own in staff.results(stage) for part in own]
 
     def _name(self, stage: str) -> str:
         return f"{stage}-{key_of(self.digest, self.bundles)}"
@@ -131,12 +128,12 @@ def _bin(desk: Desk, terms: tuple[Summary, Binning, bool], bundle: Bundle) -> li
         return []
     lots = Lots.with_tickets(rows, binning.recipe, _tickets_of(rows, bundle.first_row, table, binning.recipe))
     count = math.ceil(rows.features.size * _PARTS_TO_MEMORY / desk.memory)
-    return [
-        Part(
-            bundle.first_row + own.start,
-            own.stop - own.start,
-            desk.shelf.put(binning.apply(part_of(rows, own), lots.part(own)), apart=True),
-            desk.shelf.put(rows.targets[own], apart=True) if with_targets else None,
-        )
-        for own in even_slices(len(rows.targets), min(count, len(rows.targets)))
-    ]
+
+    def part_at(own: slice) -> Part:
+        desk.check()
+        binned = desk.shelf.put(binning.apply(part_of(rows, own), lots.part(own)), apart=True)
+        targets = desk.shelf.put(rows.targets[own], apart=True) if with_targets else None
+        return Part(bundle.first_row + own.start, own.stop - own.start, binned, targets)
+
+    slices = even_slices(len(rows.targets), min(count, len(rows.targets)))
+    return map_on_threads("muster-forest", desk.shelf.requests_at_once, part_at, slices)

@@ -25,12 +25,16 @@ from .._run.board import last_of_generation, patiently, quota_of, usage_of
 from .._run.run import Run
 from .._run.threads import map_on_threads
 from .crew import Crew, has_no_answer
+from .holders import OVER, do_as_holder, levels_of, results_after_merging
 from .rows import THREADS
 from .shelf import LostError, Parcel, Place, SharedShelf, new_folder
-from .shifts import OCCASION, RECORD, Order, Summons, do_tasks, work
+from .shifts import ITEMS_OF_A_PAGE, OCCASION, RECORD, Order, Summons, do_tasks, work
 from .staff import Staff, Stage
 
-_LOOK_EVERY_SECONDS = 0.1
+_LOOK_EVERY_SECONDS, _FIRST_LOOK_SECONDS = 0.1, 0.005
+#: The share of a stage's time so far for which its end may go unseen.
+_UNSEEN_SHARE = 0.02
+_CALLS_AT_ONCE = 16
 _RESULTS_AT_ONCE = 256
 #: A smaller table is not worth asking about.
 _SURELY_FITTING_BYTES = 1 << 20
@@ -54,7 +58,9 @@ class Job(Staff):
         self._orders = 0
         #: By seat: its call, and the size of the job's map by then, which grows with the work done.
         self._calls: dict[int, tuple[Future[None], int]] = {}
-        self._unfinished: Order | None = None
+        self._unfinished: Sequence[Order] = ()
+        #: How many bundles the last stage over them had.
+        self._bundles = 0
         #: Is told how many of a stage's results are there, also those behind one that is lacking.
         self.on_results: Callable[[int], object] = bool
 
@@ -110,27 +116,69 @@ class Job(Staff):
         patiently(self._run._board.leftovers.set, self._claim[1], entry)
 
     def parcels(self, stage: Stage) -> Iterator[Parcel]:
+        return self._of_holders(stage) if stage.is_over_bundles else self._of_tasks(stage)
+
+    def _of_holders(self, stage: Stage) -> Iterator[Parcel]:
+        count, has_holders = len(stage.items), len(stage.items) == self._bundles
+        results, seats = results_after_merging(count) if stage.merge else count, max(count, stage.seats)
+        # A holder's own attempt is outside the set, so a task there is its duplicate.
+        order = Order(stage.name, results, seats, do_as_holder, not has_holders, stage.then, count, has_holders)
+        levels, self._bundles = levels_of(order), count
+        if not (self.is_inherited and self._has_all_results(order)):
+            self._begin(order, stage, levels)
+        start = called_at = time.monotonic()
+
+        def look(read: int) -> None:
+            nonlocal called_at
+            time.sleep(min(_LOOK_EVERY_SECONDS, _FIRST_LOOK_SECONDS + _UNSEEN_SHARE * (time.monotonic() - start)))
+            if self._unfinished and time.monotonic() >= called_at + _LOOK_EVERY_SECONDS:
+                self._keep_calling(order, max(count - read, stage.seats))
+                called_at = time.monotonic()
+
+        yield from self._results_of(order, look)
+        self._abort_unfinished(OVER)
+
+    def _has_all_results(self, order: Order) -> bool:
+        read = 0
+        while parcels := self._next_results(order, read):
+            read += len(parcels)
+        return read == order.results
+
+    def _of_tasks(self, stage: Stage) -> Iterator[Parcel]:
         count = len(stage.items)
         order = Order(stage.name, count, max(count, stage.seats), do_tasks, stage.duplicates, stage.then)
         if not count:
             self._give(order, None)
             return
         tasks = order.set_of(self.client, self.place)
-        if self.is_inherited:
-            with suppress(DidNotHappenError):  # It may not have been begun.
-                patiently(tasks.reopen)
-        if not (self.is_inherited and patiently(partial(tasks.wait, limit=0))):
-            self._give(order, stage._replace(meanwhile=None))
-            self._unfinished = order
-            if stage.meanwhile is not None:
-                stage.meanwhile()
+        if not (self.is_inherited and self._has_all_results(order)):
+            self._begin(order, stage, [order])
 
         def look(read: int) -> None:
             if not patiently(partial(tasks.wait, limit=_LOOK_EVERY_SECONDS)):
                 self._keep_calling(order, max(count - read, stage.seats))
 
         yield from self._results_of(order, look)
-        self._unfinished = None
+        self._unfinished = ()
+
+    def _begin(self, order: Order, stage: Stage, sets: Sequence[Order]) -> None:
+        def post(page: int) -> None:
+            items = stage.items[page * ITEMS_OF_A_PAGE : (page + 1) * ITEMS_OF_A_PAGE]
+            patiently(self.map.set, order.key_of_page(page), self.shelf.put(items))
+
+        for own in sets if self.is_inherited else ():
+            with suppress(DidNotHappenError):  # It may not have been begun.
+                patiently(own.set_of(self.client, self.place).reopen)
+        map_on_threads("muster-forest", _CALLS_AT_ONCE, post, range(math.ceil(len(stage.items) / ITEMS_OF_A_PAGE)))
+        self._give(order, stage._replace(items=(), meanwhile=None))
+        self._unfinished = sets
+        if stage.meanwhile is not None:
+            stage.meanwhile()
+
+    def _abort_unfinished(self, reason: str) -> None:
+        sets, self._unfinished = self._unfinished, ()
+        for own in sets:
+            patiently(own.set_of(self.client, self.place).abort, reason)
 
     def led(self, order: Order, terms: object, wanted: Callable[[], int]) -> Iterator[Parcel]:
         """The results of workers that share out the work in their own way. `wanted` says how many it can still use."""
@@ -155,8 +203,12 @@ class Job(Staff):
         if summons is not None:
             patiently(self.map.compare_and_set, OCCASION, summons.occasion, "")
             patiently(summons.order(self.client, self._orders).set, False)
-            # Workers would be launched for those that have not begun.
-            map_on_threads("muster-forest", THREADS, lambda call: call[0].cancel(), calls.values())
+            # Workers would be launched for those that have not begun, and calls begin in their order.
+            latest = [call for call, _ in reversed(calls.values()) if not call.done()]
+            for first in range(0, len(latest), _CALLS_AT_ONCE):
+                some = latest[first:][:_CALLS_AT_ONCE]
+                if not any(map_on_threads("muster-forest", _CALLS_AT_ONCE, lambda call: call.cancel(), some)):
+                    break
 
     def _inherit(self) -> bool:
         entry = patiently(self._run._board.leftovers.get, self._claim[1])
@@ -240,8 +292,7 @@ class Job(Staff):
     def _end(self) -> None:
         self._run.executor._require_latest()  # A successor carries on with these objects.
         self._dismiss()
-        if self._unfinished is not None:
-            patiently(self._unfinished.set_of(self.client, self.place).abort, "the forest has failed")
+        self._abort_unfinished("the forest has failed")
         patiently(self.map.delete)  # First, so that late workers clear up after themselves.
         map_on_threads("muster-forest", THREADS, lambda name: patiently(self.client.map(name).delete), self._maps[1:])
         self.shelf.clear()

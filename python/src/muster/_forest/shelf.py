@@ -12,7 +12,9 @@ import tempfile
 import time
 import uuid
 import zlib
+from collections import deque
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -20,7 +22,7 @@ from typing import Any, NamedTuple
 from .._client import Client
 from .._run import storage
 from .._run.board import patiently
-from .._run.threads import map_on_threads
+from .._run.threads import Threads, map_on_threads, settle
 from .retries import despite_failures
 
 #: What stands for a value on a shelf. Between processes it is a name, or a small value's own pickle.
@@ -30,7 +32,7 @@ _PREFIX = "muster-forest-"
 #: As long as a run is kept by default.
 _ABANDONED_AFTER_SECONDS = 7 * 24 * 3600
 _LARGE_BYTES = 32 << 10
-_READS_AT_ONCE, _COPIES_AT_ONCE = 4, 32
+_COPIES_AT_ONCE = 32
 #: The cluster keeps chunks in several maps, so that several groups share them.
 _CHUNK_BYTES, _MAPS = 1 << 20, 8
 _MARKER = "marker"
@@ -42,6 +44,9 @@ class LostError(FileNotFoundError):
 
 class Shelf:
     """This one keeps values as they are, for one process."""
+
+    #: How many of its reads or writes are worth making side by side.
+    requests_at_once = 1
 
     def put(self, value: object, apart: bool = False) -> Parcel:
         """`apart` keeps even a small value out of its parcel, for when the store or the driver has very many."""
@@ -55,6 +60,8 @@ class Shelf:
 
 
 class SharedShelf(Shelf):
+    requests_at_once = 6
+
     def put(self, value: object, apart: bool = False) -> Parcel:
         pickled = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
         return pickled if len(pickled) < _LARGE_BYTES and not apart else self.write(pickled)
@@ -63,8 +70,18 @@ class SharedShelf(Shelf):
         return pickle.loads(parcel if isinstance(parcel, bytes) else self.read(parcel))
 
     def get_all(self, parcels: Sequence[Parcel]) -> Iterator[Any]:
-        for first in range(0, len(parcels), _READS_AT_ONCE):
-            yield from map_on_threads("muster-forest", _READS_AT_ONCE, self.get, parcels[first:][:_READS_AT_ONCE])
+        """A few reads run ahead of the caller."""
+        threads, ahead = Threads("muster-forest", self.requests_at_once), deque["Future[Any]"]()
+        for parcel in parcels:
+            ahead.append(Future())
+            if isinstance(parcel, bytes):
+                settle(ahead[-1], self.get, parcel)
+            else:
+                threads.run(settle, ahead[-1], self.get, parcel)
+            if len(ahead) == self.requests_at_once:
+                yield ahead.popleft().result()
+        while ahead:
+            yield ahead.popleft().result()
 
     def write(self, data: bytes | memoryview) -> str:
         raise NotImplementedError
@@ -87,6 +104,8 @@ class SharedShelf(Shelf):
 
 class FolderShelf(SharedShelf):
     """A temporary folder of this machine."""
+
+    requests_at_once = 1
 
     def __init__(self, folder: str) -> None:
         self._folder = folder

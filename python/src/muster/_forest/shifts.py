@@ -5,7 +5,8 @@ from __future__ import annotations
 import math
 import pickle
 import time
-from functools import cache
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, Callable, NamedTuple
 
 from .. import worker
@@ -24,6 +25,8 @@ RECORD, OCCASION = "record", "occasion"
 _IDLE_SECONDS = 10.0
 _RESERVED_SHARE, _MOST_RESERVED_SECONDS = 1 / 8, 30.0
 _SECONDS_TO_CLAIM = 1.0
+#: A stage's items are posted in pages, so that a worker need not fetch those of all the others.
+ITEMS_OF_A_PAGE = 32
 
 
 class Summons(NamedTuple):
@@ -47,6 +50,10 @@ class Order(NamedTuple):
     follow: Callable[[Shift, Order], bool]
     duplicates: bool = False
     then: Callable[[], object] | None = None
+    #: How many tasks it has, if they are a table's bundles. Its results are fewer if they are merged.
+    bundles: int = 0
+    #: Whether workers have read those bundles for an earlier order.
+    has_holders: bool = False
 
     def set_of(self, client: Client, place: Place, limit: float | None = None) -> Tasks[Blocking]:
         return client.tasks(f"{place.name}/{self.name}", self.results, duplicates=self.duplicates, limit=limit)
@@ -54,6 +61,9 @@ class Order(NamedTuple):
     def key_of(self, result: int) -> str:
         """In the job's map. The keys sort as the numbers do."""
         return f"{self.name}:{result:09}"
+
+    def key_of_page(self, page: int) -> str:
+        return f"{self.name}/items-{page}"
 
 
 def work(summons: Summons, seat: int, first_order: int) -> None:
@@ -76,6 +86,9 @@ class Shift:
         self.map = self.client.map(summons.place.name)
         self._shelf = summons.place.shelf(self.client)
         self.desk, self.clock = Desk(self._shelf, summons.memory), Clock()
+        #: The bundles whose latest results it has made, and the longest time that it took to read one.
+        self.bundles: list[int] = []
+        self.reading_seconds = 0.0
 
     def wait_for(self, number: int) -> Order | None:
         def wait() -> Any:
@@ -89,7 +102,10 @@ class Shift:
         return bool(patiently(self.map.get, OCCASION) == self.summons.occasion)
 
     def terms_of(self, order: Order) -> Any:
-        if (parcel := patiently(self.map.get, order.name)) is None:
+        return self.posted(order.name)
+
+    def posted(self, key: str) -> Any:
+        if (parcel := patiently(self.map.get, key)) is None:
             raise LostError("the forest has ended")
         return self._shelf.get(parcel)
 
@@ -99,6 +115,27 @@ class Shift:
             self._shelf.clear()
             for name in (self.map.name, *maps):
                 patiently(self.client.map(name).delete)
+
+
+class Terms:
+    """A stage as a worker sees it. Nothing is fetched before it is needed, as the worker may get no task."""
+
+    def __init__(self, shift: Shift, order: Order) -> None:
+        self._shift, self._order = shift, order
+        self._stage: Stage | None = None
+        self._pages: dict[int, list[Any]] = {}
+
+    @property
+    def stage(self) -> Stage:
+        """Without its items."""
+        self._stage = self._stage or self._shift.terms_of(self._order)
+        return self._stage
+
+    def item(self, task: int) -> Any:
+        page, place = divmod(task, ITEMS_OF_A_PAGE)
+        if page not in self._pages:
+            self._pages = {page: self._shift.posted(self._order.key_of_page(page))}
+        return self._pages[page][place]
 
 
 class Clock:
@@ -118,11 +155,16 @@ class Clock:
         seconds = worker.seconds_left() - self._reserve
         return None if math.isinf(seconds) else max(seconds, 0 if self._has_worked else _SECONDS_TO_CLAIM)
 
+    @contextmanager
+    def timing(self) -> Iterator[None]:
+        start = time.monotonic()
+        yield
+        self._reserve, self._has_worked = max(self._reserve, (time.monotonic() - start) * MARGIN), True
+
     def timed(self, body: Callable[[Task], None]) -> Callable[[Task], None]:
         def do(task: Task) -> None:
-            start = time.monotonic()
-            body(task)
-            self._reserve, self._has_worked = max(self._reserve, (time.monotonic() - start) * MARGIN), True
+            with self.timing():
+                body(task)
             if self.is_up:
                 task.leave()
 
@@ -131,17 +173,12 @@ class Clock:
 
 def do_tasks(shift: Shift, order: Order) -> bool:
     """How a worker follows a stage's order."""
-    clock, is_late = shift.clock, False
-
-    @cache  # Only once there is a task, as a worker may come too late for any.
-    def stage() -> Stage:
-        own: Stage = shift.terms_of(order)
-        return own
+    clock, terms, is_late = shift.clock, Terms(shift, order), False
 
     def do(task: Task) -> None:
         nonlocal is_late
         try:
-            parcel = shift.desk.shelf.put(stage().body(shift.desk, stage().terms, stage().items[task.index]))
+            parcel = shift.desk.shelf.put(terms.stage.body(shift.desk, terms.stage.terms, terms.item(task.index)))
         finally:
             is_late = not shift.is_wanted()
         task.map(shift.map.name).set(order.key_of(task.index), parcel)

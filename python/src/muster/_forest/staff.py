@@ -25,6 +25,8 @@ class Desk:
         self.shelf, self.memory = shelf, memory
         self._held: dict[object, tuple[Any, int]] = {}
         self._changing = threading.Lock()
+        #: A long task calls it between its steps. It raises if the task's result is no longer needed.
+        self.check: Callable[[], object] = bool
 
     def hold(self, key: object, value: object, size: int) -> None:
         """If there is room. The first values stay, since going round too many would otherwise find none."""
@@ -69,12 +71,22 @@ class Stage(NamedTuple):
     items: Sequence[Any]
     #: How many workers to keep for it, if later stages need more than it has tasks.
     seats: int = 0
-    #: Whether an idle worker may begin a late task again. That is no gain if the first one holds the task's rows.
+    #: Whether an idle worker may begin a late task again.
     duplicates: bool = False
     #: What each worker does afterwards, while the driver prepares the next stage.
     then: Callable[[], object] | None = None
     #: What the driver does while it would wait for a run's workers.
     meanwhile: Callable[[], object] | None = None
+    #: Whether the items are a table's bundles. Each then stays with the worker that has read it, unless that is late.
+    is_over_bundles: bool = False
+    #: With it, workers merge neighbouring bundles' results until only a few are left. It must be associative.
+    merge: Callable[[Iterator[Any]], Any] | None = None
+
+    @staticmethod
+    def over_bundles(
+        name: str, body: Callable[[Desk, Any, Any], Any], terms: Any, bundles: Sequence[Any], seats: int, **others: Any
+    ) -> Stage:
+        return Stage(name, body, terms, bundles, seats, is_over_bundles=True, **others)
 
 
 class Staff:
@@ -94,17 +106,8 @@ class Staff:
         return self.shelf.get_all(list(self.parcels(stage)))
 
     def merged(self, stage: Stage, merge: Callable[[Iterator[T]], T]) -> T:
-        """`merge` must be associative. Workers merge the results in rounds, so the driver gets only a few."""
-        own, seats = stage, max(stage.seats, len(stage.items))
-        while len(own.items) > _MERGED_AT_ONCE:
-            parcels = list(self.parcels(own._replace(then=None)))  # It would hold up the next round.
-            groups = [parcels[first:][:_MERGED_AT_ONCE] for first in range(0, len(parcels), _MERGED_AT_ONCE)]
-            own = Stage(f"{stage.name}/merge-{len(groups)}", _merge, merge, groups, seats, then=stage.then)
-        return merge(self.results(own))
-
-
-def _merge(desk: Desk, merge: Callable[[Iterator[T]], T], parcels: Sequence[Parcel]) -> T:
-    return merge(desk.shelf.get_all(parcels))
+        """Of a stage over bundles."""
+        return merge(self.results(stage._replace(merge=merge)))
 
 
 class Here(Staff):
@@ -120,6 +123,13 @@ class Here(Staff):
     @property
     def shelf(self) -> Shelf:  # type: ignore[override]
         return self.desk.shelf
+
+    def merged(self, stage: Stage, merge: Callable[[Iterator[T]], T]) -> T:
+        while len(stage.items) > _MERGED_AT_ONCE:
+            parcels = list(self.parcels(stage))
+            groups = [parcels[first:][:_MERGED_AT_ONCE] for first in range(0, len(parcels), _MERGED_AT_ONCE)]
+            stage = Stage("", lambda desk, _terms, group: merge(desk.shelf.get_all(group)), None, groups)
+        return merge(self.results(stage))
 
     def parcels(self, stage: Stage) -> Iterator[Parcel]:
         def do(item: object) -> Parcel:
