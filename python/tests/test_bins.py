@@ -193,7 +193,15 @@ def test_rows_that_repeat_are_taken_for_codes_only_if_they_have_few_features(fea
     random = numpy.random.default_rng(0)
     X, y = random.random((3000, features)), random.integers(2, size=3000)
     found = Edges.of(survey_of(X.repeat(5, axis=0), y.repeat(5)), 2, 255)
-    assert bool(found.finer) == bool(found.wide) == is_codes
+    assert (found.finer, bool(found.wide)) == ({}, is_codes)
+
+
+@pytest.mark.parametrize("noise", [0, 1])
+def test_codes_in_a_table_of_equal_rows_are_tried_more_often(noise):
+    random = numpy.random.default_rng(0)
+    X = random.integers([1000, 3], size=(60_000, 2))
+    y = random.normal(size=1000)[X[:, 0]] + noise * random.normal(size=len(X)) > 0
+    assert list(Edges.of(survey_of(X, y.astype(int)), 2, 255).finer) == [0]
 
 
 @pytest.mark.usefixtures("each_engine")

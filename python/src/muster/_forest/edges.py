@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy
 
 from .._run.threads import map_on_threads
-from .rows import THREADS, Array, Lots, even_slices
+from .rows import THREADS, Array, Lots, Rows, even_slices
 from .survey import Survey
 
 MOST_BINS = 255
@@ -26,6 +26,8 @@ _NEGLIGIBLE, _DEVIATIONS = 0.01, 5
 _HARMFUL = 0.05
 #: Rows that agree in this many features with more values than bins are copies, and not a code's separate trials.
 _FEATURES_THAT_TELL_COPIES = 3
+#: Of the different rows. If more share all their features with another, equal rows are seen to be separate trials.
+_SHARE_WITH_ANOTHER_TARGET = 0.05
 #: If more of a feature's values are in several of the sample's rows, they may be codes even if they are not whole.
 _REPEATED_SHARE_OF_CODES = 0.2
 #: So may they if this many are common, however many others are rare.
@@ -44,7 +46,8 @@ class Edges(NamedTuple):
 
     @staticmethod
     def of(survey: Survey, classes: int, max_bins: int) -> Edges:
-        targets = _Targets(survey, classes)
+        may_be_trials, are_trials = _trials(survey.sample)
+        targets = _Targets(survey, classes, may_be_trials)
         most_wide = min(MOST_WIDE_BINS, _MOST_WIDE_SUMS // (classes or 1))
         needs: dict[int, int] = {}
         wide: dict[int, Array] = {}
@@ -62,7 +65,15 @@ class Edges(NamedTuple):
                         wide[feature] = own.wide_edges(most_wide)
 
         map_on_threads("muster-forest", THREADS, choose, even_slices(len(usual), min(THREADS, len(usual))))
-        own, finer, too_coarse, left = _Chooser(survey, targets, max_bins), {}, [], MOST_FINER_BINS
+        own = _Chooser(survey, targets, max_bins)
+        if needs and (are_trials != may_be_trials).any():
+            # Needless bins cost only time. Needless tries would make the trees alike, so they take surer evidence.
+            own = _Chooser(survey, _Targets(survey, classes, are_trials), max_bins)
+            for feature in list(needs):
+                own.look_at(feature)
+                needs[feature] = own.finer_cuts_needed(_NEGLIGIBLE)
+            needs = {feature: needed for feature, needed in needs.items() if needed}
+        finer, too_coarse, left = {}, [], MOST_FINER_BINS
         for place, (needed, feature) in enumerate(sorted(zip(needs.values(), needs))):
             finer[feature] = min(needed, left // (len(needs) - place))
             left -= finer[feature]
@@ -75,10 +86,10 @@ class Edges(NamedTuple):
 class _Targets:
     """The sample's targets as amounts in channels. Each channel has the same say, so that a rare class is heard."""
 
-    def __init__(self, survey: Survey, classes: int) -> None:
+    def __init__(self, survey: Survey, classes: int, are_trials: Array) -> None:
         targets, stand_for = survey.sample.targets, 1 / survey.chances
         weights = survey.sample.weights_or_ones()
-        weights, are_trials = weights / weights.max() * stand_for, _are_trials(survey)
+        weights = weights / weights.max() * stand_for
         weights /= weights.sum()
         if classes:
             # Too many classes share channels with those that are about as common.
@@ -106,13 +117,16 @@ class _Targets:
         self.variations = (squares - total**2 / are_trials.sum()).clip(min=1e-9 * squares + 1e-100)
 
 
-def _are_trials(survey: Survey) -> Array:
-    """Which of the sample's rows are evidence of their own. Copies would make every value seem to mean something."""
-    hashes = Lots.hashes_of(survey.sample)
+def _trials(sample: Rows) -> tuple[Array, Array]:
+    """Which rows may be evidence of their own, and which surely are. Copies would make every value seem to tell."""
+    hashes = Lots.hashes_of(sample)
     are_new: Array = numpy.append(True, hashes[1:] != hashes[:-1])
-    some = numpy.sort(survey.sample.features[numpy.flatnonzero(are_new)[: 16 * MOST_BINS]], axis=0)
-    varied = ((some[1:] > some[:-1]).sum(axis=0) >= MOST_BINS).sum()
-    return are_new | (varied < _FEATURES_THAT_TELL_COPIES)
+    some = numpy.sort(sample.features[numpy.flatnonzero(are_new)[: 16 * MOST_BINS]], axis=0)
+    if are_new.all() or ((some[1:] > some[:-1]).sum(axis=0) >= MOST_BINS).sum() >= _FEATURES_THAT_TELL_COPIES:
+        return are_new, are_new
+    of_features = Lots.hashes_of(Rows(sample.features, numpy.zeros(len(hashes)), None))
+    differ = len(numpy.unique(of_features)) < (1 - _SHARE_WITH_ANOTHER_TARGET) * are_new.sum()
+    return numpy.ones_like(are_new), are_new | differ
 
 
 class _Chooser:
