@@ -10,6 +10,7 @@ import uuid
 import fsspec
 import numpy
 import pandas
+import pyarrow
 import pytest
 from conftest import output_of, python
 from drawn_forests import counted, nodes_of, on_threads
@@ -74,16 +75,16 @@ def test_a_worker_fetches_a_categorys_values_again_only_if_it_does_not_hold_its_
     rows = pandas.DataFrame({"shop": [f"shop {code} of many" for code in codes], "y": codes % 7 * 1.0})
     rows.to_parquet(lake := tmp_path / "lake")
     forest = RandomForestRegressor(2, max_depth=3, growth="levels", random_state=0)
-    expected, fetched, read = nodes_of(forest.fit(lake, "y")), [], storage.read
+    expected, fetched, read = nodes_of(forest.fit(lake, "y")), [], pyarrow.decompress
     if not has_room:
         monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
 
     def note(*arguments):
         data = read(*arguments)
-        fetched.append(b"shop 9999 of many" in data)
+        fetched.append(b"shop 9999 of many" in bytes(data))
         return data
 
-    monkeypatch.setattr(storage, "read", note)
+    monkeypatch.setattr(pyarrow, "decompress", note)
     with on_threads(storage=tmp_path / "storage") as night:
         assert nodes_of(forest.set_params(run=night).fit(lake, "y")) == expected
     assert sum(fetched) == 1 + 1 + (not has_room)  # The driver's tally, the sums' terms, and then once at most.

@@ -5,7 +5,7 @@ from __future__ import annotations
 import logging
 import math
 from collections.abc import Collection, Iterable, Sequence
-from typing import Any, NamedTuple, Optional, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy
 
@@ -14,6 +14,7 @@ from .._categories.order import Order, are_all_common
 from .._categories.sums import FOLDS, Scale, Sums, sums_of, sums_together
 from .._categories.tally import Tally, tallies_of, tallies_together, vocabularies
 from .._categories.texts import Texts, on_columns
+from .compressed import Compressed
 from .rows import Array, Lots, Rows, scramble, tickets_at
 from .staff import Desk, Staff, Stage
 from .summary import Summary
@@ -25,7 +26,8 @@ _OUTLYING_SHARE = 0.001
 _ROWS_HASHED_AT_ONCE = 1 << 14
 _LEAST_SHARE_OF_COMMON_VALUES = 0.99
 
-_Counted = tuple[list[Tally], Optional[Repeats]]
+#: Each category's tally, and the repeats or else None.
+_Counted = Compressed
 
 
 class Orders(NamedTuple):
@@ -101,9 +103,10 @@ def orders_of(
 
     def tally(among: Sequence[Any] | None) -> list[Tally]:
         name = f"{'tally' if among is None else 'recount'}-{key}"
-        tallies, found = staff.merged(Stage.over_bundles(name, _tally, (among, names), bundles, seats), _together)
+        terms = None if among is None else Compressed(among), names
+        tallies, found = staff.merged(Stage.over_bundles(name, _tally, terms, bundles, seats), _together)
         repeats.extend(filter(None, [found]))
-        return tallies
+        return list[Tally](tallies)
 
     kept = vocabularies(tally, classes)
     # A lone category has nothing to lose by a leak, and everything by a mistake here.
@@ -120,10 +123,10 @@ def orders_of(
     lowest, highest = max(table.lowest_target, -bound), min(table.highest_target, bound)
     scale, values = (
         Scale(classes, table.weighted_count, table.total_weight, lowest, highest),
-        [k.values for k in kept],
+        Compressed(k.values for k in kept),
     )
     stage = Stage.over_bundles(f"sums-{key}", _sum, (key, values, scale, list(names), has_copies), bundles, seats)
-    sums: list[Sums] = staff.merged(stage, sums_together)
+    sums: list[Sums] = staff.merged(stage, _sums_together)
     unweighted = dict(enumerate(sums[len(values) :]))
     orders = on_columns(lambda k: Order.of(values[k], sums[k], scale, unweighted.get(k), has_copies), range(len(kept)))
     _log.debug("ordered the categories")
@@ -154,7 +157,7 @@ def _tally(desk: Desk, terms: tuple[Sequence[Any] | None, dict[int, str]], bundl
                 f"column {name!r} is text, but nearly all its cells are different numbers such as"
                 f" {tally.values[0].as_py()!r}: turn it into numbers, or leave it out with exclude="
             )
-    return tallies, own.repeats(names) if own and among is None else None
+    return _Counted([tallies, own.repeats(names) if own and among is None else None])
 
 
 def _together(parts: Iterable[_Counted]) -> _Counted:
@@ -165,7 +168,7 @@ def _together(parts: Iterable[_Counted]) -> _Counted:
             repeats.append(found)
             yield own
 
-    return tallies_together(tallies()), Repeats.together(repeats)
+    return _Counted([tallies_together(tallies()), Repeats.together(repeats)])
 
 
 def _sum(desk: Desk, terms: tuple[str, Sequence[Any], Scale, Sequence[int], bool], bundle: _Bundle) -> list[Sums]:
@@ -175,4 +178,10 @@ def _sum(desk: Desk, terms: tuple[str, Sequence[Any], Scale, Sequence[int], bool
         return []
     (_, targets, weights), slots, folds = own.rows, own.slots(desk, key, values), own.folds(categories, has_copies)
     sums = sums_of(slots, folds, targets, weights, scale)
-    return sums if weights is None else sums + sums_of(slots, folds, targets, numpy.sign(weights), scale.unweighted())
+    if weights is not None:
+        sums += sums_of(slots, folds, targets, numpy.sign(weights), scale.unweighted())
+    return Compressed(sums)
+
+
+def _sums_together(parts: Iterable[list[Sums]]) -> list[Sums]:
+    return Compressed(sums_together(parts))

@@ -14,6 +14,7 @@ from .._categories.texts import Texts
 from .._lake import Piece, Table
 from .._lake.labels import Labels, classes_of
 from .categories import Orders, Unranked
+from .compressed import Compressed
 from .front import key_of
 from .retries import despite_failures
 from .rows import Array, Rows, joined
@@ -63,19 +64,19 @@ class Found(NamedTuple):
 class ShelvedOrders(NamedTuple):
     """Every worker would otherwise fetch all the categories' values in each stage."""
 
-    #: The orders, without their vocabularies.
+    #: A list of the orders alone, without their vocabularies.
     ranks: Parcel
     vocabularies: Parcel
 
     @staticmethod
     def of(orders: Orders, shelf: Shelf) -> ShelvedOrders:
-        vocabularies = [order.vocabulary for order in orders.by_feature.values()]
+        vocabularies = Compressed(order.vocabulary for order in orders.by_feature.values())
         ranks = _with_vocabularies(orders, [None] * len(vocabularies))
-        return ShelvedOrders(shelf.put(ranks), shelf.put(vocabularies))
+        return ShelvedOrders(shelf.put(Compressed([ranks])), shelf.put(vocabularies))
 
     def for_rows(self, desk: Desk, first_row: int) -> Orders:
         """The vocabularies are needed only if the desk does not hold those rows' slots."""
-        orders: Orders = desk.fetched(self.ranks)
+        orders: Orders = desk.fetched(self.ranks)[0]
         has_slots = desk.held((orders.key, first_row)) is not None
         return orders if has_slots else _with_vocabularies(orders, desk.fetched(self.vocabularies))
 
