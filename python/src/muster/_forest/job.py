@@ -260,12 +260,9 @@ class Job(Staff):
         free = [seat for seat in range(min(most, order.seats)) if seat not in self._calls]
         lacking = free[: max(0, min(most, wanted) - (min(most, order.seats) - len(free)))]
         size = patiently(self.map.size) if lacking else 0
-
-        def call_for(seat: int) -> None:
+        for seat in lacking:
             assert self._summons is not None
             self._calls[seat] = self._run.executor.submit(work, self._summons, seat, self._orders - 1), size
-
-        map_on_threads("muster-forest", THREADS, call_for, lacking)
 
     def _next_results(self, order: Order, read: int) -> list[Any]:
         """Up to the first that is lacking."""
