@@ -58,7 +58,7 @@ def test_no_cutting_changes_the_order_even_if_the_tally_overflows(monkeypatch, m
     weights = random.random(5000).round(1) if has_weights else None
     whole, *others = (order_of(cells, targets, classes, weights, cuts) for cuts in (1, 2, 31))
     values, counts = numpy.unique(cells if weights is None else cells[weights > 0], return_counts=True)
-    fewest = counts.sum() // (most + 1) + 1 if most < len(values) else 2
+    fewest = counts.sum() // (most + 1) + 1 if most < len(values) else 1
     assert sorted(map(int, whole.vocabulary.to_pylist())) == values[counts >= fewest].tolist()
     for other in others:
         assert other.vocabulary == whole.vocabulary
@@ -123,15 +123,19 @@ def test_with_many_classes_the_values_of_a_class_stand_together():
     assert (numpy.diff(ranks.argsort() % 30) >= 0).all()
 
 
-@pytest.mark.parametrize(("values", "least_share"), [(8, 1), (200, 0.99)])
-def test_common_values_with_one_mean_stay_apart(values, least_share):
-    cells = numpy.arange(values).repeat(500)
-    order = order_of(cells, numpy.arange(len(cells)) % 2, 2)
+@pytest.mark.parametrize(("values", "strays"), [(8, 0), (200, 1)])
+def test_common_values_with_one_mean_stay_apart(values, strays):
+    """A fold may stand apart only if chance has put the others half a step off, which is 1.5 standard errors."""
+    cells, targets, folds = numpy.arange(values).repeat(500), numpy.arange(values * 500) % 2, folds_of(values * 500)
+    order = order_of(cells, targets, 2)
     assert len(set(ranks_for_new(order, numpy.arange(values)))) == values
-    assert (
-        order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(len(cells)))
-        == ranks_for_new(order, cells)
-    ).mean() >= least_share
+    differs = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds) != ranks_for_new(order, cells)
+    own = cells * FOLDS + folds
+    # Values with one mean are shrunk by 1,000 rows.
+    effects = numpy.bincount(own, targets - 0.5) / (1500 - numpy.bincount(own))
+    is_off = abs(effects) > 1.5 * 0.5 * 500**0.5 / 1500
+    assert differs.tolist() == is_off[own].tolist()
+    assert is_off.sum() == strays
 
 
 def test_an_unseen_value_stands_with_the_rare_ones_and_a_gap_is_a_value():
@@ -139,6 +143,18 @@ def test_an_unseen_value_stands_with_the_rare_ones_and_a_gap_is_a_value():
     order = order_of(cells, numpy.repeat([1.0, 0.0, 2.0], 100))
     gap, spelt_gap, usual, rare, unseen = ranks_for_new(order, [None, "nan", "usual", "7", "unseen"])
     assert gap == spelt_gap < usual < rare == unseen
+
+
+@pytest.mark.parametrize("classes", [0, 2, 5])
+def test_a_value_with_one_row_is_pooled_in_training_but_a_new_row_learns_from_it(classes):
+    random = numpy.random.default_rng(0)
+    cells, of_values = random.integers(5000, size=5000), random.integers(classes or 2, size=5000)
+    order = order_of(cells, of_values[cells].astype(int if classes else float), classes)
+    lone, folds = numpy.bincount(cells)[cells] == 1, folds_of(5000)
+    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)
+    assert in_training[lone].tolist() == order.ranks[0, folds[lone]].tolist()
+    ranks = ranks_for_new(order, cells[lone])
+    assert len(set(zip(ranks, of_values[cells[lone]]))) == len(set(ranks)) == (classes or 2)
 
 
 def test_the_sums_of_a_billion_rows_do_not_overflow():

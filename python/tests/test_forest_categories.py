@@ -133,9 +133,39 @@ def test_copied_rows_do_not_give_their_labels_away(tmp_path, copied, values):
     model = RandomForestClassifier(10, max_depth=5, max_features=None, growth="levels", random_state=0)
     expected = answers(model.fit(old, old.y, exclude=["y"]), new)
     assert roc_auc_score(new.y, numpy.array(expected)[:, 1]) > 0.8
+    assert model.feature_importances_[0] < (0.1 if values == 8000 else 0.001)  # Ids that recur by chance are noise.
     for number, first in enumerate(range(0, len(old), 3333)):
         old[first : first + 3333].to_parquet(tmp_path / f"{number:02}", index=False)
     assert answers(model.fit(tmp_path, "y"), new) == expected
+
+
+def coarse_table(values):
+    """Small whole numbers and a category: the rows to train on, and as many new ones."""
+    random = numpy.random.default_rng(0)
+    codes = random.integers(values, size=12_000) if values else numpy.arange(12_000)
+    table = pandas.DataFrame(random.integers(4, size=(12_000, 3)), columns=list("xyz")).assign(code=codes.astype(str))
+    table["label"] = table.x + random.normal(0, 0.7, 12_000)[codes] + random.normal(0, 1.2, 12_000) > 3
+    return table[:6000], table[6000:]
+
+
+@pytest.mark.parametrize("copied", [6000, 4500])
+@pytest.mark.parametrize("values", [1500, None])
+def test_small_whole_numbers_that_were_loaded_twice_train_as_if_loaded_once(values, copied):
+    (old, new), found = coarse_table(values), []
+    for table in old, pandas.concat([old, old[:copied]]):
+        model = RandomForestClassifier(20, max_depth=7, growth="levels", random_state=0)
+        model.fit(table, table.label, exclude=["label"])
+        found.append(roc_auc_score(new.label, model.predict_proba(new)[:, 1]))
+    assert found[1] > found[0] - 0.01
+    assert values or model.feature_importances_[3] == 0
+
+
+def test_values_that_occur_once_are_known_to_new_rows():
+    random = numpy.random.default_rng(0)
+    codes = random.integers(5000, size=10_000)
+    X, y = pandas.DataFrame({"postcode": codes.astype(str)}), random.normal(size=5000)[codes]
+    model = RandomForestRegressor(10, growth="levels", random_state=0).fit(X[:5000], y[:5000])
+    assert model.score(X[5000:], y[5000:]) > numpy.isin(codes[5000:], codes[:5000]).mean() - 0.05
 
 
 def test_nor_do_many_copies_of_a_few_rows():

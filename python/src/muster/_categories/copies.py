@@ -1,7 +1,11 @@
-"""Whether a table's equal rows are copies of one observation, as after oversampling. Those must share a fold."""
+"""Whether a table's equal rows may be copies of one observation, as after oversampling. Those must share a fold.
+
+No rule can be sure: a resampled table is also a fair sample of a small population. See journal/categories.md.
+"""
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -10,9 +14,14 @@ import numpy
 from .._lake.arrays import Array
 
 _SAMPLED_GROUPS = 1 << 14
-#: Separate observations that happen to be equal would disagree on their targets more often than this.
-_AGREEING_TO_ONE_THAT_DIFFERS = 4
-_LEAST_SHARE_OF_LONE_ROWS, _FEWEST_RESAMPLED, _MOST_COPIES_TO_THE_USUAL = 0.2, 16, 10
+#: Separate observations that happen to be equal would have a lone dissenter more often than this.
+_AGREEING_TO_A_DISSENTER = 4
+_LEAST_SHARE_OF_LONE_ROWS = 0.1
+#: Equal rows that always come in larger numbers are more likely a panel, such as a row for each quarter.
+_MOST_LOADS = 3
+_FEWEST_GROUPS = 64
+#: A category with more values for each group may be a column of ids.
+_SHARE_OF_IDS = 0.8
 
 
 class Groups(NamedTuple):
@@ -20,15 +29,18 @@ class Groups(NamedTuple):
 
     hashes: Array
     sizes: Array
-    lowest_targets: Array
-    highest_targets: Array
+    #: A row of each group's lowest target, and one of its highest, negated.
+    ends: Array
+    #: How many of its rows have those.
+    counts: Array
 
     @staticmethod
     def of(hashes: Array, targets: Array) -> Groups:
-        return Groups(hashes, numpy.ones(len(hashes), numpy.int64), targets, targets)._least()
+        ones = numpy.ones((2, len(hashes)), numpy.int64)
+        return Groups(hashes, ones[0], numpy.array([[1.0], [-1.0]]) * targets, ones)._least()
 
     def merged(self, other: Groups) -> Groups:
-        return Groups(*map(numpy.append, self, other))._least()
+        return Groups(*map(numpy.hstack, zip(self, other)))._least()
 
     def in_the_table(self) -> float:
         """An estimate of how many there are."""
@@ -40,8 +52,10 @@ class Groups(NamedTuple):
         hashes, starts = (own[: _SAMPLED_GROUPS + 1] for own in numpy.unique(self.hashes[order], return_index=True))
         if len(hashes) > _SAMPLED_GROUPS:
             hashes, starts, order = hashes[:-1], starts[:-1], order[: starts[-1]]
-        ways = numpy.add, numpy.minimum, numpy.maximum
-        return Groups(hashes, *(way.reduceat(own[order], starts) for way, own in zip(ways, self[1:])))
+        sizes, ends, counts = (own[..., order] for own in self[1:])
+        least = numpy.minimum.reduceat(ends, starts, axis=1)
+        counts *= ends == least.repeat(numpy.diff(starts, append=len(order)), axis=1)
+        return Groups(hashes, numpy.add.reduceat(sizes, starts), least, numpy.add.reduceat(counts, starts, axis=1))
 
 
 class Repeats(NamedTuple):
@@ -55,27 +69,41 @@ class Repeats(NamedTuple):
             whole = Repeats(*map(Groups.merged, whole, part)) if whole else part
         return whole
 
-    def are_copies(self, rows: int) -> bool:
-        _, sizes, lowest, highest = self.by_all_features
-        different = self.by_all_features.in_the_table()
-        targets, counts = numpy.unique(lowest, return_counts=True)
-        # Rows with the usual target agree by chance. The sample may hold none of a very rare class's copies.
-        usual, agree = lowest == targets[counts.argmax()], lowest == highest
-        agreeing, lone = (agree & ~usual & (sizes > 1)).sum(), sizes == 1
-        # Oversampling leaves no row of the rarer classes lone, though most others are. Equal rows may then also differ.
-        if agreeing >= max(_FEWEST_RESAMPLED, _AGREEING_TO_ONE_THAT_DIFFERS * (lone & ~usual).sum()) and (
-            2 * (lone & usual).sum() > (agree & usual).sum()
-        ):
-            return True
-        if agreeing + (rows > 1.2 * different) <= _AGREEING_TO_ONE_THAT_DIFFERS * (~agree).sum():
+    def are_copies(self, rows: int, most_values: float = math.inf) -> bool:
+        """They are, if they seldom differ on the target, in a table whose features can tell observations apart.
+
+        No category has more values than `most_values`.
+        """
+        groups = self.by_all_features
+        targets, agree = groups.ends * [[1], [-1]], groups.counts[0] == groups.sizes
+        values, counts = numpy.unique(targets, return_counts=True)
+        # Rows with the usual target agree by chance, and are those that oversampling leaves alone.
+        usual = targets == values[counts.argmax()]
+        # The sample may hold none of a very rare class's copies.
+        agreeing = (agree & ~usual[0] & (groups.sizes > 1)).sum() + (rows > 1.2 * groups.in_the_table())
+        # A copied row can be outvoted by the copies of an equal one, but is never alone in that.
+        if agreeing <= _AGREEING_TO_A_DISSENTER * (~agree & (~usual & (groups.counts == 1)).any(axis=0)).sum():
             return False
-        # A category that decides the target also makes equal rows that agree, but no number tells those apart.
-        return 2 * self.by_numbers.in_the_table() > different or _are_like_resampled(sizes, different / rows)
+        is_fine, is_sparse = 2 * self.by_numbers.in_the_table() > groups.in_the_table(), _is_sparse(groups, usual)
+        has_ids = most_values > _SHARE_OF_IDS * groups.in_the_table()
+        if agree.all() and not has_ids and recur_by_chance(groups.sizes, usual[0], 1):
+            return is_fine and is_sparse  # Or else the features may simply decide the target, as in a list of prices.
+        return is_fine or is_sparse
 
 
-def _are_like_resampled(sizes: Array, groups_to_a_row: float) -> bool:
-    """Many rows are still lone, and the others have about as many copies each. Real values differ far more."""
-    repeated = sizes[sizes > 1]
-    if (sizes == 1).mean() * groups_to_a_row < _LEAST_SHARE_OF_LONE_ROWS or len(repeated) < _FEWEST_RESAMPLED:
-        return False
-    return bool(numpy.quantile(repeated, 0.99) <= _MOST_COPIES_TO_THE_USUAL * numpy.median(repeated))
+def _is_sparse(groups: Groups, usual: Array) -> bool:
+    """Whether many rows are lone, if only of the usual target, or would be had the table been loaded once."""
+    loads = min(numpy.gcd.reduce(groups.counts, axis=None), _MOST_LOADS)
+    shares = (loads * (own == loads).sum() / own.sum() for own in (groups.sizes, (groups.counts * usual).max(axis=0)))
+    return len(groups.sizes) >= _FEWEST_GROUPS and bool(max(shares) >= _LEAST_SHARE_OF_LONE_ROWS)
+
+
+def recur_by_chance(rows: Array, classes: Array, values: Array | int) -> bool:
+    """Given that so many values have so many rows each in those classes.
+
+    Chance gives Poisson's spread or more, in every class. Copying treats many rows alike, or leaves a class alone.
+    """
+    count, total, squares = (numpy.bincount(classes, values * (rows - 1.0) ** power) for power in range(3))
+    means, squares = total / count.clip(min=1), squares / count.clip(min=1)
+    is_even = squares - means**2 <= means - numpy.minimum(means, means**2) / 2
+    return bool(count[is_even].sum() < count.sum() / 2)

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy
 
 from .._lake.arrays import Array
+from .copies import recur_by_chance
 from .sums import FOLDS, Scale, Sums
 
 #: So many of the commonest values keep places of their own, for they may matter only beside another feature.
@@ -22,6 +23,8 @@ _STEPS, _FEWEST_STEPS = 60, 2
 #: How many rows' worth of the table's mean a value's mean is mixed with.
 _LEAST_SHRINKAGE, _MOST_SHRINKAGE = 0.01, 1000.0
 _DEVIATIONS = 4
+#: In a table with copies, where one observation has as many rows as a lone value usually does.
+_OBSERVATIONS_TO_TRUST = 50
 #: Of the variance of the folds' means, if the values decide the target.
 _MOST_SHARE_WITHIN = 0.1
 _CELLS_AT_ONCE = 1 << 20
@@ -41,32 +44,26 @@ class Order(NamedTuple):
         slots, ways = len(vocabulary) + 1, [(sums, scale)]
         if unweighted is not None:
             ways.insert(0, (unweighted, scale.unweighted()))
-        lone = trusted = numpy.zeros(0, int)
-        if has_copies:
-            # A value whose rows are all equal may be an id, or may truly decide the target. Unless the other values
-            # speak against that, the trees learn both: it stands for itself if it lies in fold 0, and else is pooled.
-            lone, folds = ways[0][0].lone_slots(scale.classes)
-            trusted = lone if _Effects(*ways[0], slots).folds_agree() else trusted
-            lone = lone[folds > 0] if len(trusted) else lone
-            ways = [(own.also_pooled(lone, scale.classes), its) for own, its in ways]
-        each = [_Effects(own, its, slots, trusted) for own, its in ways]
+        lone = _Lone.of(*ways[0], slots, has_copies)
+        each = [_Effects(own, its, lone) for own, its in ways]
         # Weights that only say which rows matter blur the means. Those of an aggregated table are what it tells.
         effects = max(each, key=each[-1].foretold_by) if len(each) > 1 else each[0]
-        if numpy.count_nonzero(effects.rows.sum(axis=1)) < 2:
+        if numpy.count_nonzero(effects.in_training.sum(axis=1)) < 2:
             return Order(vocabulary, numpy.zeros((slots, FOLDS + 1), numpy.uint8))
         keys = _keys(effects, None)
         if 2 < scale.classes <= _MOST_CLASSES_IN_LINE:
             keys = max(keys, _keys(effects, effects.main_direction()), key=effects.told_by)
-        keys *= effects.common + 2
-        common, rows = keys[: effects.common + 1], effects.rows[: effects.common + 1]
-        common += numpy.arange(1, len(common) + 1)[:, None]
+        places = numpy.flatnonzero(effects.is_common)
+        keys *= len(places) + 1
+        common, rows = keys[places] + numpy.arange(1, len(places) + 1)[:, None], effects.in_training[places]
         # A new row goes where most of its value's training rows went.
         company = ((common[:, :FOLDS, None] == common[:, None, :FOLDS]) * rows[:, None]).sum(axis=2)
         common[:, FOLDS] = common[numpy.arange(len(common)), company.argmax(axis=1)]
+        is_like_the_pool = lone.pooled & (keys[:, FOLDS] == keys[0, FOLDS])
+        keys[places] = common
         if effects.are_too_alike:
-            keys[0] = keys[effects.common + 1 :] = 0
-        places = slice(FOLDS if len(trusted) else None)
-        keys[lone, places] = keys[0, places]
+            keys[0] = keys[~effects.is_common] = 0
+        keys[lone.pooled, :FOLDS], keys[is_like_the_pool, FOLDS] = keys[0, :FOLDS], keys[0, FOLDS]
         ranks = numpy.append(0, (numpy.bincount(keys.ravel()) > 0).cumsum())[keys]
         return Order(vocabulary, ranks.astype(numpy.min_scalar_type(ranks.max())))
 
@@ -75,19 +72,57 @@ class Order(NamedTuple):
         return ranks
 
 
+class _Lone(NamedTuple):
+    """The slots that may have but one observation. A new row gets such a value's own rank."""
+
+    #: No other fold knows these, so in training they stand in the pool, as unseen values will.
+    pooled: Array
+    #: These stand for themselves in training too, and so their own folds do have a say.
+    trusted: Array
+
+    @staticmethod
+    def of(unweighted: Sums, scale: Scale, count: int, has_copies: bool) -> _Lone:
+        none, are_values = numpy.zeros(count, bool), numpy.arange(count) > 0
+        slots, classes, amounts = unweighted.by_slot_and_class(scale.classes)
+        rows = (amounts * (scale.rows / amounts.sum())).round()
+        if not has_copies:
+            return _Lone(are_values & (numpy.bincount(slots, rows, count) == 1), none)
+        effects = _Effects(unweighted, scale, _Lone(none, none))
+        lone = are_values & (numpy.count_nonzero(effects.rows, axis=1) == 1)
+        # A common value's rows may be a few large groups, which other folds cannot foretell. It has too many to leak.
+        of_lone = classes[lone[slots]]
+        logs = numpy.bincount(of_lone, numpy.log(rows[lone[slots]])) / numpy.bincount(of_lone).clip(min=1)
+        fewest = round(_OBSERVATIONS_TO_TRUST * math.exp(logs.max())) if len(logs) else math.inf
+        trusted = are_values & effects.is_common & (effects.rows.sum(axis=1).round() >= fewest)
+        # A value whose rows are all equal may be a copied id, or may truly decide the target. Unless the column
+        # speaks against that, the trees learn both: those in fold 0 are trusted. The pool's rows count one by one.
+        repeats = numpy.where(slots > 0, 1, rows)
+        if recur_by_chance(rows / repeats, classes, repeats) and effects.folds_agree():
+            trusted |= lone & (effects.rows[:, 0].round() > 1)
+        return _Lone(lone & ~trusted, trusted)
+
+
 class _Effects:
     """How far each value's mean lies from the table's, in each channel: a class, or a regression's target."""
 
-    def __init__(self, sums: Sums, scale: Scale, slots: int, trusted: Array | None = None) -> None:
-        """The trusted slots' own folds do have a say."""
-        self._is_trusted = numpy.isin(numpy.arange(slots), [] if trusted is None else trusted)
+    def __init__(self, sums: Sums, scale: Scale, lone: _Lone) -> None:
+        self._lone, slots = lone, len(lone.pooled)
         total, self._channels = float(sums.amounts[0].sum()), max(1, scale.classes)
         self._cells, self._channel = numpy.divmod(sums.keys, self._channels)
         weights, self._amounts = sums.amounts[[0, -1]] * (scale.rows / total)
         #: The weight of each slot and fold, in rows of the mean weight.
         self.rows = numpy.bincount(self._cells, weights, slots * FOLDS).reshape(slots, FOLDS)
-        self.common = max(_COMMON_VALUES, slots * are_all_common(slots - 1, self.rows[1:].sum()))
+        cells = numpy.where(lone.pooled[self._cells // FOLDS], self._cells % FOLDS, self._cells)
+        #: The same, once the lone values have joined the pool.
+        self.in_training = numpy.bincount(cells, weights, slots * FOLDS).reshape(slots, FOLDS)
+        apart = numpy.flatnonzero(~lone.pooled)
+        is_few = are_all_common(len(apart) - 1, self.in_training[1:].sum())
+        self.is_common = numpy.isin(numpy.arange(slots), apart if is_few else apart[: _COMMON_VALUES + 1])
         self._means = numpy.bincount(self._channel, self._amounts, self._channels) / scale.rows
+        of_pool = (cells * self._channels + self._channel)[cells < FOLDS], self._amounts[cells < FOLDS]
+        self._pool = numpy.bincount(*of_pool, FOLDS * self._channels).reshape(FOLDS, -1)
+        self._pool = self._pool - self.in_training[0, :, None] * self._means
+        self._training_cells = cells
         variances = ((self._means if scale.classes else sums.squares / total) - self._means**2).clip(min=1e-300)
         within, between, is_too_even = self._spread(variances.sum(), scale.rows)
         self._shrinkage = max(_LEAST_SHRINKAGE, within / max(between, within / _MOST_SHRINKAGE))
@@ -102,14 +137,22 @@ class _Effects:
 
         With a direction, or with few classes, there is only how far the value lies along one line.
         """
+        of_pool = self._pool.sum(axis=0) / (self.in_training[0].sum() + self._shrinkage)
         for first, rows, deviations in self._deviations():
+            own = slice(first, first + len(rows))
+            if not first:
+                rows, deviations[0] = numpy.vstack([self.in_training[0], rows[1:]]), self._pool
             all_rows, effects = rows.sum(axis=1, keepdims=True), self._out_of_fold(rows, deviations)
-            trusted = self._is_trusted[first : first + len(rows)]
+            pooled, trusted, common = self._lone.pooled[own], self._lone.trusted[own], self.is_common[own]
             effects[trusted] = effects[trusted, FOLDS:]
-            common = slice(max(0, self.common + 1 - first))
             errors = numpy.sqrt(all_rows[common] * self._within) / (all_rows[common] + self._shrinkage)
             step = numpy.maximum(_ERRORS_TO_A_STEP * errors, self._least_step)[:, None]
             effects[common] = (effects[common] / step).round() * step
+            if not first:
+                place_of_pool = effects[0, FOLDS].copy()
+            # Rare values may differ from common ones, so a lone one is measured from the pool.
+            beyond = effects[pooled, FOLDS] - of_pool * all_rows[pooled] / (all_rows[pooled] + self._shrinkage)
+            effects[pooled, FOLDS] = place_of_pool + (beyond / self._least_step).round() * self._least_step
             if self._channels <= 2:
                 yield numpy.zeros(effects.shape[:2], numpy.int64), effects[..., -1]
             elif direction is not None:
@@ -132,7 +175,7 @@ class _Effects:
 
     def told_by(self, keys: Array) -> float:
         """How much the training rows' keys tell of their classes, beyond chance. Each class has the same say."""
-        count, cells = int(keys.max()) + 1, keys[:, :FOLDS].ravel()[self._cells]
+        count, cells = int(keys.max()) + 1, keys[:, :FOLDS].ravel()[self._training_cells]
         found = numpy.bincount(cells * self._channels + self._channel, self._amounts, count * self._channels)
         expected = found.reshape(count, -1).sum(axis=1, keepdims=True) * self._means
         is_possible = expected.ravel() > 0
@@ -181,9 +224,10 @@ class _Effects:
         within = max(variance * rows - explained, 1e-12 * variance * rows) / max(1, rows - groups)
         between = (explained - (groups - 1) * within) / max(1e-9, rows - (counts**2).sum() / rows)
         # The pool is left out here, since groups of one row may all be winners.
-        others = sum(own[0 if first else 1 :].sum(axis=(0, 1)) for first, _, own in self._deviations())
-        apart = (squares[1:] / counts[1:].clip(min=1e-9)).sum() - numpy.sum(others**2) / max(1e-9, counts[1:].sum())
-        return within, between, apart < (groups - 2 - _DEVIATIONS * math.sqrt(2 * groups)) * within
+        kept = self.in_training.any(axis=1) & (numpy.arange(len(counts)) > 0)
+        others = sum(own[kept[first : first + len(own)]].sum(axis=(0, 1)) for first, _, own in self._deviations())
+        apart = (squares[kept] / counts[kept]).sum() - numpy.sum(others**2) / max(1e-9, counts[kept].sum())
+        return within, between, apart < (kept.sum() - 1 - _DEVIATIONS * math.sqrt(2 * kept.sum() + 2)) * within
 
 
 def are_all_common(values: int, their_rows: float) -> bool:
@@ -203,7 +247,7 @@ def _keys(effects: _Effects, direction: Array | None) -> Array:
     sides, sizes = map(numpy.concatenate, zip(*effects.blocks(direction)))
     has_sides = effects.classes > 2 and direction is None
     steps = max(_FEWEST_STEPS, _STEPS // effects.classes) if has_sides else _STEPS
-    edges = _edges(sizes[:, :FOLDS].ravel(), effects.rows.ravel(), steps)
+    edges = _edges(sizes[:, :FOLDS].ravel(), effects.in_training.ravel(), steps)
     keys: Array = sides * (len(edges) + 1) + edges.searchsorted(sizes)
     return keys
 

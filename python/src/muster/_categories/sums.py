@@ -58,17 +58,11 @@ class Sums(NamedTuple):
         keys, amounts = numpy.append(self.keys, other.keys), numpy.append(self.amounts, other.amounts, axis=1)
         return Sums(*_by_key(keys, amounts), self.squares + other.squares)
 
-    def also_pooled(self, slots: Array, classes: int) -> Sums:
-        """As if these slots' rows were in slot 0 too."""
-        slot, within = numpy.divmod(self.keys, FOLDS * max(1, classes))
-        moved = numpy.isin(slot, slots)
-        return self.merged(Sums(within[moved], self.amounts[:, moved], 0))
-
-    def lone_slots(self, classes: int) -> tuple[Array, Array]:
-        """Those whose rows all lie in one fold, and that fold."""
-        slots, folds = numpy.divmod(numpy.unique(self.keys // max(1, classes)), FOLDS)
-        is_lone = (numpy.bincount(slots)[slots] == 1) & (slots > 0)
-        return slots[is_lone], folds[is_lone]
+    def by_slot_and_class(self, classes: int) -> tuple[Array, Array, Array]:
+        """The slots and classes that occur together, and their weights."""
+        width = max(1, classes)
+        keys, amounts = _by_key(self.keys // (FOLDS * width) * width + self.keys % width, self.amounts[:1])
+        return keys // width, keys % width, amounts[0]
 
     def __reduce__(self) -> Any:
         return _unpacked, (_narrowed(numpy.diff(self.keys, prepend=0)), _narrowed(self.amounts), self.squares)

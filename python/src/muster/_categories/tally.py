@@ -15,8 +15,8 @@ from .texts import Texts, on_columns
 
 #: Of one column, and of all together.
 MOST_VALUES, _MOST_VALUES_IN_ALL = 1 << 18, 1 << 22
-#: A value's only row could learn nothing from the others.
-_FEWEST_ROWS = 2
+#: Trees learn what a rank means only from values that recur. With fewer rows of those, the others are not kept.
+_LEAST_SHARE_RECURRING = 0.01
 _FEWEST_MEASUREMENTS, _SHARE_OF_MEASUREMENTS = 100, 0.7
 
 
@@ -90,7 +90,7 @@ def vocabularies(tally: Callable[[Sequence[Any] | None], list[Tally]], classes: 
     tallies = tally(None)
     # A value with so many rows has outlived every overflow, however the table was cut.
     sure = tallies[0].rows // (most_values(len(tallies)) + 1) + 1
-    floors = [max(_FEWEST_ROWS, sure if own.error else 0) for own in tallies]
+    floors = [max(2, sure) if own.error else _fewest_rows(own) for own in tallies]
     tallies = [own.at_least(floor - own.error) for own, floor in zip(tallies, floors)]
     if any(own.error and len(own.counts) for own in tallies):
         tallies = [own.at_least(floor) for own, floor in zip(tally([own.values for own in tallies]), floors)]
@@ -101,6 +101,10 @@ def vocabularies(tally: Callable[[Sequence[Any] | None], list[Tally]], classes: 
     columns = numpy.arange(len(tallies)).repeat([len(own.counts) for own in tallies])
     kept = numpy.bincount(columns[fitting], minlength=len(tallies))
     return [own._replace(values=own.values[:count], counts=own.counts[:count]) for own, count in zip(tallies, kept)]
+
+
+def _fewest_rows(exact: Tally) -> int:
+    return 2 if exact.counts[exact.counts > 1].sum() < _LEAST_SHARE_RECURRING * exact.rows else 1
 
 
 def _commonest_first(tally: Tally) -> Tally:
