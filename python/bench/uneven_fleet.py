@@ -33,18 +33,22 @@ from nodes import cpu_millis, log_counts
 import muster
 
 _NODES, _PAUSE_SECONDS = 3, 0.02
+#: Before a request's first byte.
+_REQUEST_SECONDS, _STALL_SECONDS = 0.02, 10
+_BYTES_OF_A_TURN = 256 << 10
 
 
-def work(bytes_a_second: float) -> None:
+def work(bytes_a_second: float, stalls_a_byte: float) -> None:
     """It is `python -m muster.worker`, whose reads and writes take turns on its link."""
     from muster._run import storage
 
     link, read, write = threading.Lock(), storage.read, storage.write
 
     def carry(size: int) -> None:
-        for first in range(0, size, 1 << 20):
+        time.sleep(_STALL_SECONDS if random.expovariate(1) < size * stalls_a_byte else _REQUEST_SECONDS)
+        for first in range(0, size, _BYTES_OF_A_TURN):
             with link:
-                time.sleep(min(1 << 20, size - first) / bytes_a_second)
+                time.sleep(min(_BYTES_OF_A_TURN, size - first) / bytes_a_second)
             time.sleep(0)  # The others' turn.
 
     def slow_read(*arguments: Any) -> bytes:
@@ -77,7 +81,7 @@ class Fleet:
         is_killed = self._random.random() < options.killed
         end = time.monotonic() + options.life * (self._random.random() if is_killed else 1)
         variables = {f"MUSTER_{key.upper()}": value for key, value in event.items()}
-        variables |= {"OMP_NUM_THREADS": "1", "LINK": str(options.link * 1e6 / (1 + is_slow))}
+        variables |= {"OMP_NUM_THREADS": "1", "LINK": f"{options.link * 1e6 / (1 + is_slow)} {options.stalls / 1e9}"}
         command = [sys.executable, __file__, "--idle", "30", "--seconds", str(options.life)]
         with subprocess.Popen(command, env={**os.environ, **variables}) as worker:
             while worker.poll() is None and time.monotonic() < end and not self.is_over:
@@ -108,6 +112,7 @@ def fit(options: argparse.Namespace, folder: Path) -> dict[str, object]:
         with muster.Run("uneven", options.workers, cluster=cluster, **settings) as run:
             model.set_params(growth="levels", random_state=options.seed, run=run).fit(lake, "label")
             seconds = time.monotonic() - start
+        closing = time.monotonic() - start - seconds
     finally:
         death.cancel()
         fleet.is_over = True
@@ -124,6 +129,7 @@ def fit(options: argparse.Namespace, folder: Path) -> dict[str, object]:
         **fleet.counts,
         "model": digest.hexdigest()[:8],
         "seconds": round(seconds, 1),
+        "closing": round(closing, 1),
     }
 
 
@@ -136,6 +142,7 @@ def main() -> None:
     parser.add_argument("--leaf", type=int, default=1, help="min_samples_leaf")
     parser.add_argument("--memory", type=int, default=2048, help="of a worker, in MiB")
     parser.add_argument("--link", type=float, default=57, help="a worker's MB a second, reads and writes together")
+    parser.add_argument("--stalls", type=float, default=0, help="how many requests wait 10 s, for each GB")
     parser.add_argument("--slow", type=int, default=0, help="how many workers go at half speed")
     parser.add_argument("--life", type=float, default=math.inf, help="a worker's seconds")
     parser.add_argument("--killed", type=float, default=0, help="the share of workers that are killed sooner")
@@ -157,4 +164,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    work(float(os.environ["LINK"])) if "LINK" in os.environ else main()
+    work(*map(float, os.environ["LINK"].split())) if "LINK" in os.environ else main()
