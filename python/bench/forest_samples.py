@@ -27,7 +27,7 @@ _PHASES = {
     "work": "between stages",
 }
 #: The threads of a team's member. They overlap, so their times add up to more than the fit's.
-_LANES = {f"muster-forest-{lane}": lane for lane in ("count", "move", "pack", "captain")}
+_LANES = {f"muster-forest-{lane}{own}": lane for lane in ("count", "move", "pack", "captain") for own in ("", "-ahead")}
 _FORESTS_FOLDERS = {"_forest", "_teams", "_lake", "_categories", "sklearn"}
 
 
@@ -64,7 +64,7 @@ def _place_of(top: FrameType, lane: str | None) -> str | None:
     """The phase, the kind of work, and the forest's innermost line. An idle lane has none."""
     stack = [(frame.f_code, line) for frame, line in traceback.walk_stack(top)]
     names = {code.co_qualname for code, _ in stack}
-    if "_Member._next" in names:
+    if "_Member._next" in names or (lane and "_Member._handle" not in names):
         return None
     phase = lane or next((phase for name, phase in _PHASES.items() if name in names), "outside")
     if phase == "beside its lanes" and "Plan.load" in names:

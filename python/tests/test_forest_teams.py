@@ -166,7 +166,7 @@ def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, ex
     given = counted(monkeypatch, Allreduce, "contribute", lambda own, *_: own)
 
     def note(*arguments):
-        names.append((moved := move(*arguments)).name)
+        names.extend((moved := move(*arguments)).names)
         waiting.append(sum(path.name in names for path in tmp_path.glob("*/*")))
         totals.extend(own.name for own in given if own.total(0, limit=0) is not None)
         return moved

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Callable
@@ -13,21 +14,21 @@ from . import subtrees
 from .plan import Plan
 from .program import grow_batch
 from .shares import Shares
-from .subtrees import Moved, Pack
+from .subtrees import Moved, Pack, Workplace
 from .tops import Outline, Pass
 
 
 def grow_alone(desk: Desk, plan: Plan) -> Iterator[Parcel]:
     assert isinstance(desk.shelf, SharedShelf)
     desk.clear()
-    alone = _Alone(desk, desk.shelf, plan)
+    alone = _Alone(Workplace(desk.shelf, desk.memory, threading.Lock()), plan)
     return (tree for batch in plan.batches for _, tree in grow_batch(alone, desk.shelf, plan, batch))
 
 
 class _Alone:
-    def __init__(self, desk: Desk, shelf: SharedShelf, plan: Plan) -> None:
-        self._desk, self._shelf, self._plan = desk, shelf, plan
-        self._shares, self._numbers = Shares(partial(plan.load, shelf)), range(plan.layout.shares)
+    def __init__(self, place: Workplace, plan: Plan) -> None:
+        self._place, self._shelf, self._plan = place, place.shelf, plan
+        self._shares, self._numbers = Shares(partial(plan.load, place.shelf)), range(plan.layout.shares)
 
     def decide(self, step: int, own: Pass, decide: Callable[[Array], Array]) -> Array:
         count = partial(own.census.sums_in, self._plan.binning)
@@ -41,7 +42,7 @@ class _Alone:
         return [self._shares.use(share, move) for share in self._numbers]
 
     def grow(self, step: int, packs: Sequence[Pack]) -> list[Parcel]:
-        return [self._shelf.put(subtrees.grow(self._desk, self._plan, pack), apart=True) for pack in packs]
+        return [self._shelf.put(subtrees.grow(self._place, self._plan, pack), apart=True) for pack in packs]
 
     def is_reported(self, tree: int) -> bool:
         return False

@@ -10,6 +10,7 @@ from .._forest.shifts import Order
 from .._handle import Blocking
 from .._objects import Allreduce, Latch, Map, Queue, Semaphore
 from .._run.board import patiently
+from .transfers import Transfers
 
 #: The kinds of steps. Each place has a queue for the first two, and any worker may grow a pack.
 COUNT, MOVE, PACK = "count", "move", "pack"
@@ -35,7 +36,7 @@ class Step(NamedTuple):
 class Board:
     def __init__(self, client: Client, place: Place, order: Order) -> None:
         self._client, self._name, self._order = client, f"{place.name}/{order.name}", order
-        self.shelf, self._jobs_map = place.shelf(client), client.map(place.name)
+        self.shelf, self._jobs_map = Transfers(place.shelf(client)), client.map(place.name)
         #: A worker holds an item of this for as long as it stays. Item N stands for place N modulo their number.
         self.seats = client.queue(f"{self._name}/seats")
         #: Each batch goes through the one and then the other. Its captain holds it meanwhile.

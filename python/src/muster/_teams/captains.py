@@ -44,7 +44,10 @@ class _Overtaken(Exception):
 
 
 def lead_tops(board: Board, plan: Plan, batch: int, check: Callable[[], None]) -> None:
-    """Two captains may have one batch for a while, and then get the same results. `check` raises to make it leave."""
+    """Two captains may have one batch for a while, and then get the same results.
+
+    `check` learns that it is not stuck, and raises to make it leave.
+    """
     _lead(board, plan, batch, check, lambda captain: grow_tops(captain, plan, batch))
     patiently(board.topped.put, batch)
 
@@ -249,6 +252,8 @@ class _Captain:
         for step in steps:
             if key not in self._found or step.key("terms") in self._found:
                 self._clear(step)
+        if key not in self._found:
+            self._check()
 
     def _clear(self, step: Step) -> None:
         """In this order, so that a late chore sees that it has to clear up after itself."""

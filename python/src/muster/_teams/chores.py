@@ -15,20 +15,21 @@ from .._errors import DidNotHappenError, MusterError, Status
 from .._forest.shelf import LostError
 from .._forest.shifts import Shift
 from .._run.board import patiently
+from .._run.threads import map_on_threads
 from . import subtrees
 from .board import COUNT, MOVE, Board, Step
 from .plan import Plan
 from .shares import Shares
 
-_MOST_ATTEMPTS = 10
+_MOST_ATTEMPTS, _DELETES_AT_ONCE = 10, 8
 
 
 class Chores:
     def __init__(self, shift: Shift, board: Board, plan: Plan) -> None:
         self._shift, self._board, self._plan = shift, board, plan
         self.shares = Shares(partial(plan.load, board.shelf))
-        #: There is memory for one move at a time.
-        self._moving = threading.Lock()
+        self._place = subtrees.Workplace(board.shelf, shift.desk.memory, threading.Lock())
+        self._moving = threading.Semaphore(plan.layout.transfers)
 
     def do(self, item: list[Any]) -> None:
         step, party, start = Step(*item[:-2]), item[-2], time.monotonic()
@@ -67,25 +68,31 @@ class Chores:
     def _move(self, step: Step, share: int, outlines: Any) -> None:
         with self._moving:
             moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._plan, outlines))
-        self._record(step, share, moved, [own.name for own in moved if own.name])
+        names = [name for own in moved for name in own.names]
+        if not (self._is_awaited(step, share) and self._record(step, share, moved)):
+            map_on_threads("muster-forest", _DELETES_AT_ONCE, self._board.shelf.delete, names)
 
     def _grow(self, step: Step, party: int, pack: subtrees.Pack) -> None:
         try:
-            grown = subtrees.grow(self._shift.desk, self._plan, pack)
+            grown = subtrees.grow(self._place, self._plan, pack)
         except LostError:
             if not self._board.is_reported(pack.tree):  # Otherwise it is so late that its rows have been freed.
                 raise
             return
-        found = patiently(self._board.notes(step.batch).get_all, [step.key("terms"), step.key(party)])
-        if list(found) == [step.key("terms")]:  # Nobody waits for a pack that has lost, so it must write nothing.
+        if self._is_awaited(step, party):
             name = self._board.shelf.put(grown, apart=True)
-            self._record(step, party, name, [name])
-
-    def _record(self, step: Step, party: int, result: object, names: list[str]) -> None:
-        pickled = pickle.dumps(result)
-        if patiently(self._board.notes(step.batch).put_if_absent, step.key(party), pickled) not in (None, pickled):
-            for name in names:
+            if not self._record(step, party, name):
                 self._board.shelf.delete(name)
+
+    def _is_awaited(self, step: Step, party: int) -> bool:
+        """A worker may leave without waiting for a chore that has lost, so that must note nothing."""
+        found = patiently(self._board.notes(step.batch).get_all, [step.key("terms"), step.key(party)])
+        return list(found) == [step.key("terms")]
+
+    def _record(self, step: Step, party: int, result: object) -> bool:
+        """Says whether it was the first."""
+        pickled = pickle.dumps(result)
+        return patiently(self._board.notes(step.batch).put_if_absent, step.key(party), pickled) in (None, pickled)
 
     def _clear_if_late(self, step: Step) -> None:
         notes = self._board.notes(step.batch)

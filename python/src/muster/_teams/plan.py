@@ -30,6 +30,8 @@ _ROWS_OF_A_CHORE, _MOST_TREES_OF_A_CHORE = 1_000_000, 32
 _FEWEST_WAVES = 4
 #: How many batches are in each phase for each holder of a place. A step lasts several chores' time, as some are slow.
 _TOPPING_OF_A_HOLDER, _MOVING_OF_A_HOLDER = 3, 8
+#: Moved rows are written in pieces, so that a late request holds up little. Each takes memory meanwhile.
+_PIECES_TO_PACK, _LEAST_PIECE_BYTES, _MOST_PIECE_BYTES = 8, 2 << 20, 16 << 20
 #: For the codes of moved rows: so many rows of each of so many parts.
 _SAMPLED_ROWS, _SAMPLED_PARTS = 4096, 8
 
@@ -49,12 +51,17 @@ class Layout(NamedTuple):
     #: The most rows that a worker fetches and grows at once.
     pack_rows: int
 
+    @property
+    def transfers(self) -> int:
+        """How many moves a worker has memory for at once, and how many packs."""
+        return 2 if self.shares == self.places else 1
+
     @staticmethod
     def of(binning: Binning, row_count: int, workers: int, memory: int) -> Layout:
         trees, record = len(binning.recipe.seeds), record_of(binning).itemsize
         fewest = math.ceil(row_count / max(1, memory // _SHARES_TO_MEMORY // (record + _BYTES_OF_A_LOT)))
         wanted = max(fewest, min(_MOVES_OF_A_WORKER * workers // trees, _MOST_SHARES))
-        shares = workers // max(1, min(trees, workers // wanted))
+        shares = workers // max(1, workers // wanted) if workers <= trees * wanted else wanted
         shares = min(shares * math.ceil(fewest / shares), max(fewest, row_count // _FEWEST_SHARE_ROWS))
         places = min(shares, workers)
         holders = min(trees, workers // places)
@@ -87,6 +94,11 @@ class Plan(NamedTuple):
     @property
     def row_count(self) -> int:
         return self.parts[-1].first_row + self.parts[-1].row_count
+
+    @property
+    def piece_bytes(self) -> int:
+        of_pack = self.layout.pack_rows * record_of(self.binning).itemsize
+        return min(max(_LEAST_PIECE_BYTES, of_pack // _PIECES_TO_PACK), _MOST_PIECE_BYTES)
 
     @property
     def batches(self) -> range:

@@ -15,7 +15,7 @@ from .plan import Plan
 from .subtrees import Moved, Pack
 from .tops import Outline, Pass, Top, Tops
 
-_REQUESTS_AT_ONCE = 16
+_REQUESTS_AT_ONCE = 32
 
 
 class Hands(Protocol):
@@ -54,7 +54,7 @@ def _finish(hands: Hands, shelf: SharedShelf, plan: Plan, tops: dict[int, Top]) 
     packs = [
         pack
         for (number, top), by_share in zip(moving.items(), zip(*moved))
-        for pack in subtrees.packs_of(number, top, by_share, plan.layout.pack_rows // 2)
+        for pack in subtrees.packs_of(number, top, by_share, plan)
     ]
     packs.sort(key=lambda pack: -pack.rows)
     grown = hands.grow(step, packs) if packs else []
@@ -63,5 +63,5 @@ def _finish(hands: Hands, shelf: SharedShelf, plan: Plan, tops: dict[int, Top]) 
         fetched = map_on_threads("muster-forest", _REQUESTS_AT_ONCE, shelf.get, parcels)
         below = {node: subtree for own in fetched for node, subtree in own.items()}
         yield number, shelf.put(subtrees.grafted(top, below, plan.binning.rule.channels))
-    names = [own.name for own in itertools.chain(*moved) if own.name]
+    names = [name for own in itertools.chain(*moved) for name in own.names]
     map_on_threads("muster-forest", _REQUESTS_AT_ONCE, shelf.delete, names + grown)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,35 +13,41 @@ from .._forest.loops import sweeps
 from .._forest.loops.codes import SLACK
 from .._forest.loops.layout import LEFT_CHILD, Array
 from .._forest.shelf import SharedShelf
-from .._forest.staff import Desk
 from .._forest.table import Table, Tree
 from .._run.threads import map_on_threads
 from .plan import Plan
 from .records import sorted_records
 from .tops import Outline, Root, Top
 
-_READS_AT_ONCE = 8
+_READS_AT_ONCE, _WRITES_AT_ONCE = 8, 4
 _ROWS, _BYTES = range(2)
 
 
 class Moved(NamedTuple):
     """One share's drawn rows of one tree, sorted by subtree."""
 
-    #: None if there are none.
-    name: str | None
+    #: Of its pieces.
+    names: list[str]
     #: The rows and the bytes before each subtree's, and before the end.
     firsts: Array
 
 
 class Pack(NamedTuple):
-    """Neighbouring subtrees, whose rows take one read from each share."""
+    """Neighbouring subtrees, whose rows are one range of what each share has moved."""
 
     rows: int
     tree: int
     roots: list[Root]
-    #: By share, from what it has moved.
-    names: list[str | None]
+    #: By share: the pieces that hold any of its rows. Bytes are counted from the first one's start.
+    names: list[list[str]]
     firsts: Array
+
+
+class Workplace(NamedTuple):
+    shelf: SharedShelf
+    memory: int
+    #: There is memory to grow one pack while another's rows arrive.
+    growing: threading.Lock
 
 
 def move_all(shelf: SharedShelf, plan: Plan, outlines: Sequence[Outline], share: Binned) -> list[Moved]:
@@ -54,36 +61,47 @@ def move(shelf: SharedShelf, plan: Plan, outline: Outline, share: Binned) -> Mov
     sweeps.find_places(share.bins.ravel(), draws, terms, room, subtrees, counts)
     firsts = numpy.append(0, counts.cumsum())
     coded, starts = plan.coder.encode(sorted_records(plan.binning, share, draws, subtrees, firsts), firsts)
-    return Moved(shelf.write(coded) if firsts[-1] else None, numpy.column_stack([firsts, starts]))
+
+    def write(start: int) -> str:
+        return shelf.write(bytes(coded[start:][: plan.piece_bytes]))  # A write that loses must not keep all in memory.
+
+    pieces = range(0, len(coded) if firsts[-1] else 0, plan.piece_bytes)
+    return Moved(map_on_threads("muster-forest", _WRITES_AT_ONCE, write, pieces), numpy.column_stack([firsts, starts]))
 
 
-def packs_of(tree: int, top: Top, by_share: Sequence[Moved], most_rows: int) -> list[Pack]:
-    """A subtree with more rows goes alone."""
-    names, firsts = [own.name for own in by_share], numpy.array([own.firsts for own in by_share])
+def packs_of(tree: int, top: Top, by_share: Sequence[Moved], plan: Plan) -> list[Pack]:
+    """A subtree with over half of the rows that a worker can take goes alone."""
+    firsts, most_rows = numpy.array([own.firsts for own in by_share]), plan.layout.pack_rows // 2
     before, packs, first = firsts[..., _ROWS].sum(axis=0), [], 0
     while first < len(top.subtrees):
         end = max(first + 1, int(before.searchsorted(before[first] + most_rows, "right")) - 1)
-        rows = int(before[end] - before[first])
-        packs.append(Pack(rows, tree, top.subtrees[first:end], names, firsts[:, first : end + 1]))
+        own = firsts[:, first : end + 1].copy()
+        pieces = (own[:, [0, -1], _BYTES] + [0, SLACK - 1]) // plan.piece_bytes
+        names = [moved.names[low : high + 1] for moved, (low, high) in zip(by_share, pieces.tolist())]
+        own[..., _BYTES] -= pieces[:, :1] * plan.piece_bytes
+        packs.append(Pack(int(before[end] - before[first]), tree, top.subtrees[first:end], names, own))
         first = end
     return packs
 
 
-def grow(desk: Desk, plan: Plan, pack: Pack) -> dict[int, Tree]:
+def grow(place: Workplace, plan: Plan, pack: Pack) -> dict[int, Tree]:
     """Its subtrees, by their roots' nodes."""
-    shelf, recipe, grown = desk.shelf, plan.binning.recipe._replace(bootstrap=False), {}
-    assert isinstance(shelf, SharedShelf)
+    recipe, piece_bytes, grown = plan.binning.recipe._replace(bootstrap=False), plan.piece_bytes, {}
 
     def read(share: int) -> list[Array]:
-        name, starts = pack.names[share], pack.firsts[share, :, _BYTES].tolist()
-        size = starts[-1] - starts[0] + SLACK
-        data = shelf.read(name, starts[0], starts[0] + size) if name and size > SLACK else bytes(SLACK)
-        return [numpy.frombuffer(data, numpy.uint8, size)[start - starts[0] :] for start in starts[:-1]]
+        starts = pack.firsts[share, :, _BYTES].tolist()
+        first, end = starts[0], starts[-1] + SLACK
+        data = b"".join(
+            place.shelf.read(name, max(0, first - before), min(piece_bytes, end - before))
+            for name, before in zip(pack.names[share], range(0, end if starts[-1] > first else 0, piece_bytes))
+        )
+        return [numpy.frombuffer(data or bytes(SLACK), numpy.uint8, end - first)[own - first :] for own in starts[:-1]]
 
     fetched = map_on_threads("muster-forest", _READS_AT_ONCE, read, range(len(pack.names)))
-    for root, coded, rows in zip(pack.roots, zip(*fetched), numpy.diff(pack.firsts[..., _ROWS]).T.tolist()):
-        parts = (plan.coder.decode(own, count) for own, count in zip(coded, rows) if count)
-        grown[root.node] = Table(recipe, plan.binning, sum(rows), parts, desk.memory).grow(root.key, root.depth)
+    with place.growing:
+        for root, coded, rows in zip(pack.roots, zip(*fetched), numpy.diff(pack.firsts[..., _ROWS]).T.tolist()):
+            parts = (plan.coder.decode(own, count) for own, count in zip(coded, rows) if count)
+            grown[root.node] = Table(recipe, plan.binning, sum(rows), parts, place.memory).grow(root.key, root.depth)
     return grown
 
 

@@ -37,7 +37,7 @@ class Outline(NamedTuple):
 
     def sweep_of(self, binning: Binning, share: Binned) -> tuple[Array, tuple[Array, Array, Array], sweeps.Room]:
         """The share's draws, and what else the loops need."""
-        draws = share.lots.draws(self.seed) if binning.recipe.bootstrap else share.lots.copies
+        draws = share.lots.draws_by_loop(self.seed) if binning.recipe.bootstrap else share.lots.copies
         return draws, (self.splits, self.places, binning.columns), sweeps.Room.of(binning.row_bytes, len(self.splits))
 
 
