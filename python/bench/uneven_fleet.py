@@ -126,7 +126,6 @@ def fit(options: argparse.Namespace, folder: Path) -> dict[str, object]:
         "a_nodes_cpu": cpu_millis(pids[-1]) / 1000,
         "a_nodes_log_mb": log_counts(options.port + 2000 + _NODES - 1)["log_bytes"] // 10**6,
         "workers_cpu": round(sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])),
-        "largest_worker_mb": resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10,
         **fleet.counts,
         "model": digest.hexdigest()[:8],
         "seconds": round(seconds, 1),

@@ -171,7 +171,8 @@ class _Member:
 
         def take_items() -> None:
             while self._seconds_left():
-                if not (first.is_held_up_for(_HEAD_START_SECONDS) and self._take(lane, queue, self._do, 0)):
+                may_take = first.is_held_up_for(_HEAD_START_SECONDS) and not (lane.kind == PACK and self._has_moves())
+                if not (may_take and self._take(lane, queue, self._do, 0)):
                     self._stopped.wait(_HEAD_START_SECONDS)
 
         self._lanes.append(lane := Lane(first.kind))
@@ -186,7 +187,10 @@ class _Member:
 
     def _is_behind(self) -> bool:
         """Whether to leave packs to others, who keep up with them. Only this place's workers can do its moves."""
-        return patiently(self._moves.peek) is not None and patiently(self._board.packs.peek) is None
+        return self._has_moves() and patiently(self._board.packs.peek) is None
+
+    def _has_moves(self) -> bool:
+        return patiently(self._moves.peek) is not None
 
     def _on_thread(self, name: str, body: Callable[[], None]) -> None:
         """When one ends, all do."""
@@ -239,7 +243,7 @@ class _Member:
     def _visit(self, place: int) -> None:
         there = self._board.workers_at(place)
         may_help = there <= self._plan.layout.holders and place != self.place
-        if not there or (may_help and patiently(self._moves.peek) is None):
+        if not there or (may_help and not self._has_moves()):
             with self.holding(place):
                 for kind in COUNT, MOVE:
                     while (delivery := self._next(self._board.chores(kind, place), 0)).lease is not None:
