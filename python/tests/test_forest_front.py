@@ -97,6 +97,17 @@ def test_threads_merge_their_results_in_rounds(monkeypatch):
     assert list(stages) == [300, 19, 2]
 
 
+def test_a_range_of_rows_costs_only_its_own_pages_of_the_catalogue(monkeypatch):
+    monkeypatch.setattr(front, "_PARTS_OF_A_PAGE", 4)
+    rows, own = numpy.arange(100), shelf.Shelf()
+    whole = front.Binned(rows, front.Lots(rows, rows, None), rows, rows)
+    catalogue = front.Catalogue.of(own, [front.Part(k, 5, whole.part(slice(k, k + 5)), None) for k in range(0, 100, 5)])
+    for first, end, pages in (0, 100, 5), (20, 40, 1), (19, 41, 3), (99, 100, 1):
+        gets = counted(monkeypatch, own, "get", type)
+        found = front.Binned.together(list(catalogue.rows_between(own, slice(first, end))))
+        assert (found.bins.tolist(), gets[list]) == (list(range(first, end)), pages)
+
+
 def fail(shift, order):
     if order.name == "dismissed":
         shift.map.set(shifts.OCCASION, "")

@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import hashlib
 import math
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import chain
 from typing import NamedTuple, Protocol
 
 import numpy
@@ -21,6 +24,7 @@ from .warming import load_growing_loops
 
 #: A worker's memory over the cells of a part.
 _PARTS_TO_MEMORY = 512
+_PARTS_OF_A_PAGE = 256
 #: Of the slices in which rows in memory are surveyed and binned.
 _FEWEST_HELD_CELLS, _MOST_HELD_CELLS = 1 << 20, 1 << 24
 
@@ -53,6 +57,30 @@ class Part(NamedTuple):
     binned: Parcel
     #: Only if they were asked for.
     targets: Parcel
+
+
+class Catalogue(NamedTuple):
+    """Lists a table's parts in pages, so that a worker need not fetch the names of all to read a few."""
+
+    row_count: int
+    #: Of each page.
+    first_rows: list[int]
+    pages: list[Parcel]
+
+    @staticmethod
+    def of(shelf: Shelf, parts: Sequence[Part]) -> Catalogue:
+        pages = [parts[first : first + _PARTS_OF_A_PAGE] for first in range(0, len(parts), _PARTS_OF_A_PAGE)]
+        put = partial(shelf.put, apart=len(pages) > 1)
+        parcels = map_on_threads("muster-forest", shelf.requests_at_once, put, pages)
+        return Catalogue(parts[-1].first_row + parts[-1].row_count, [page[0].first_row for page in pages], parcels)
+
+    def rows_between(self, shelf: Shelf, rows: slice) -> Iterator[Binned]:
+        """Reads only the parts that hold any of them."""
+        pages = self.pages[bisect_right(self.first_rows, rows.start) - 1 : bisect_left(self.first_rows, rows.stop)]
+        near = chain.from_iterable(shelf.get_all(pages))
+        parts = [part for part in near if rows.start < part.first_row + part.row_count and part.first_row < rows.stop]
+        for part, binned in zip(parts, shelf.get_all([part.binned for part in parts])):
+            yield binned.part(slice(max(0, rows.start - part.first_row), rows.stop - part.first_row))
 
 
 class Front(NamedTuple):
@@ -93,13 +121,6 @@ def key_of(digest: str, bundles: Sequence[Bundle]) -> str:
     """It pins what each of a table's bundles holds."""
     cuts = numpy.array([bundle.first_row for bundle in bundles])
     return f"{digest}-{hashlib.sha256(cuts.data).hexdigest()[:8]}"
-
-
-def rows_between(shelf: Shelf, parts: Sequence[Part], rows: slice) -> Iterator[Binned]:
-    """Reads only the parts that hold any of them."""
-    parts = [part for part in parts if rows.start < part.first_row + part.row_count and part.first_row < rows.stop]
-    for part, binned in zip(parts, shelf.get_all([part.binned for part in parts])):
-        yield binned.part(slice(max(0, rows.start - part.first_row), rows.stop - part.first_row))
 
 
 def _tickets_of(rows: Rows, first_row: int, table: Summary, recipe: Recipe) -> Array:

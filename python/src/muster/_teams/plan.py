@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from .._forest.binning import Binned, Binning
-from .._forest.front import Part, rows_between
+from .._forest.front import Catalogue, Part
 from .._forest.shelf import Shelf
 from .._run.threads import map_on_threads
 from .records import Coder, record_of
@@ -77,7 +77,7 @@ class Layout(NamedTuple):
 class Plan(NamedTuple):
     layout: Layout
     binning: Binning
-    parts: Sequence[Part]
+    parts: Catalogue
     coder: Coder
 
     @staticmethod
@@ -89,11 +89,12 @@ class Plan(NamedTuple):
             return binned.part(slice(None, None, math.ceil(part.row_count / _SAMPLED_ROWS)))
 
         some = parts[:: math.ceil(len(parts) / _SAMPLED_PARTS)]
-        return Plan(layout, binning, parts, Coder(binning, map_on_threads("muster-forest", len(some), sample, some)))
+        coder = Coder(binning, map_on_threads("muster-forest", len(some), sample, some))
+        return Plan(layout, binning, Catalogue.of(shelf, parts), coder)
 
     @property
     def row_count(self) -> int:
-        return self.parts[-1].first_row + self.parts[-1].row_count
+        return self.parts.row_count
 
     @property
     def piece_bytes(self) -> int:
@@ -109,4 +110,4 @@ class Plan(NamedTuple):
 
     def load(self, shelf: Shelf, share: int) -> Binned:
         first, end = (self.row_count * each // self.layout.shares for each in (share, share + 1))
-        return Binned.together(list(rows_between(shelf, self.parts, slice(first, end))))
+        return Binned.together(list(self.parts.rows_between(shelf, slice(first, end))))
