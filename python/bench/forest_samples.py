@@ -18,11 +18,12 @@ from types import FrameType
 _PHASES = {
     "_Member.serve": "beside its lanes",
     "take_part": "joining",
+    "_read_again": "reading again",
     "_count": "census",
     "_tally": "categories",
     "_sum": "categories",
     "_survey": "survey",
-    "_merge": "merging",
+    "_Holder._merge": "merging",
     "_bin": "bin",
     "work": "between stages",
 }
