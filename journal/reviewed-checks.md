@@ -87,7 +87,7 @@ A reader who wrote none of them compared every changed or deleted test, story, c
 | `HoldingTest`, on the primary | `PledgeStoriesTest` has the wait for all homes, a silent home, a home that stops merging, and slow totals that are sent once. |
 | `NamedClientTest`, `test_reruns.py` | Clones are now tried in both orders. Two tests that pinned bugs gave way to tests of the fixes. |
 | `LeaseContest` | `close` may throw, but only after a lease of a day was given up. If it does not throw, that lease must be gone. |
-| `ProgramRun` | A third of the workers receive and confirm, among them always the first. |
+| `ProgramRun` | A third of the workers received and confirmed, until [named clients lost their leases](no-named-leases.md#tests-and-checks-that-changed). |
 | `BulkRounds` | Its extra time is fixed in advance, by the bytes of each merge once, so a stall still fails. |
 | `CallListTest` | It had come to allow 260 bytes too many for each worker. Bytes must now be equal again, apart from rows and the unused ends of arrays. |
 | `CreditsTest` on loans; the tests of running ahead | They went with mechanisms that promised users nothing. |

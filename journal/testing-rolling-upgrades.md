@@ -7,7 +7,8 @@ it cannot see a change that lacks its switch. Nor could `OldLogsTest`, which com
 
 - **Digests.** The recording of format 6 keeps the release's own digest with each snapshot. The first plan was to compare snapshots' bytes, but
   replicas may write their items in any order, and the digest is a sum for that reason. `format-6.xz` is from 6ea61fd4, with two random logs,
-  the seeds 4,6,11,18,21,26,33 and logs that begin with entries of 0.5.0.
+  the seeds 4,6,11,18,21,26,33 and logs that begin with entries of 0.5.0. `format-7.xz` is from 1ed6fefe, with two random logs, the seeds 1,2,3,5,8,11,12,13,14,15
+  and logs that begin with entries of 0.6.0. It has no call on a run's calls, which only the folders of format 7 hold.
 - **The other direction.** This build's simulator runs at version 6, its entries are taken from the packets, and the old jar applies them.
 - **Messages.** `version-6.txt` has 174 messages of 64 kinds, written by 0.6.0's jars. They come from thirty simulated runs, and from
   records filled with distinct numbers for kinds that are rare or mostly zeros. Each line has the names and values of its fields too,

@@ -48,7 +48,8 @@ class ReleasedDataIT {
         FORMAT_3("format-3", "127.12.1.%d:15000"),
         FORMAT_4("format-4", "127.12.1.%d:15000"),
         FORMAT_5("format-5", "127.12.1.%d:15000"),
-        FORMAT_6("format-6", "127.12.1.%d:15000");
+        FORMAT_6("format-6", "127.12.1.%d:15000"),
+        FORMAT_7("format-7", "127.12.1.%d:15000");
 
         private final String version;
         private final String addresses;
@@ -71,6 +72,9 @@ class ReleasedDataIT {
             List<String> answers = new ArrayList<>(RecordedCalls.question(cluster, this == V0_1_0));
             if (this != V0_1_0) {
                 answers.addAll(RecordedRounds.question(cluster));
+            }
+            if (compareTo(FORMAT_7) >= 0) {
+                answers.addAll(RecordedBatches.question(cluster));
             }
             List<String> recorded = Files.readAllLines(file(name + ".txt"));
             if (compareTo(FORMAT_4) > 0) {
@@ -136,7 +140,8 @@ class ReleasedDataIT {
         "FORMAT_3, ordinary, 3",
         "FORMAT_4, ordinary, 3",
         "FORMAT_5, ordinary, 3",
-        "FORMAT_6, ordinary, 3"
+        "FORMAT_6, ordinary, 3",
+        "FORMAT_7, ordinary, 3"
     })
     void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
@@ -195,7 +200,8 @@ class ReleasedDataIT {
         "FORMAT_3, ordinary, 3",
         "FORMAT_4, ordinary, 3",
         "FORMAT_5, ordinary, 3",
-        "FORMAT_6, ordinary, 3"
+        "FORMAT_6, ordinary, 3",
+        "FORMAT_7, ordinary, 3"
     })
     void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));

@@ -27,11 +27,16 @@ class ExactlyFiveNodesTest extends Story {
         a.crash();
 
         untilEachGroupHasVoters(3);
-        assertThat(cluster.health().problems()).anyMatch(line -> line.contains("4 active nodes for 5 replicas"));
+        assertThat(cluster.health().problems())
+                .filteredOn(line -> !line.endsWith("to hand over to the preferred primary"))
+                .singleElement()
+                .asString()
+                .contains("4 active nodes for 5 replicas");
         b.crash();
         assertReturns(send(ADD), 4);
 
         b.start();
+        within(MINUTE, () -> cluster.health().problems().size() == 1);
         cluster.operator().join();
         untilEachGroupHasVoters(5);
         untilHealthy();

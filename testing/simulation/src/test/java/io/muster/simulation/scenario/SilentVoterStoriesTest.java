@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.fault.StaleWords;
+import io.muster.storage.memory.MemoryDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of five replicas may stay silent while another proves its disk. */
 class SilentVoterStoriesTest extends Story {
@@ -42,6 +45,25 @@ class SilentVoterStoriesTest extends Story {
         cluster.members().stream().skip(1).forEach(Machine::start);
 
         assertNoAnswerFor(20 * SECOND, send(GET));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void threeSoundDisksCanBeVouchedForBesideASilentNodeAndAWrongDisk(boolean isEmpty) {
+        MemoryDisk.Copy old = b.drive().disk().copy();
+        restart(b);
+        add(3);
+        cluster.members().forEach(Machine::cutPower);
+        if (isEmpty) {
+            wipe(b);
+        } else {
+            b.drive().disk().restore(old);
+        }
+        cluster.members().stream().skip(1).forEach(Machine::start);
+        world.runFor(5 * SECOND);
+
+        assertThat(cluster.members().stream().skip(2)).allMatch(cluster.operator()::trustDisk);
+        assertReturns(send(ADD), 4);
     }
 
     @Test

@@ -228,7 +228,12 @@ class SlowNodeStoriesTest extends Story {
         network.delay(packet -> weak.indexOf(packet.from()) == (world.now() - began) / (12 * SECOND) % weak.size()
                 ? lagMillis * MILLISECOND
                 : 0);
-        world.runFor(48 * SECOND);
+        assertThat(changesOfPlaceIn(12)).isOne();
+        for (int host = 0; host < weak.size(); host++) {
+            assertThat(changesOfPlaceIn(12))
+                    .as("one leaves the place, and one takes it")
+                    .isLessThanOrEqualTo(2);
+        }
         assertThat(cluster.newestMap().describeAside()).hasSize(1);
         assertThat(changesOfPlaceIn(72)).isZero();
 
