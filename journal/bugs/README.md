@@ -159,6 +159,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [A few Redis writers made a node close other clients, and small commands behind waits kept a long one out](redis-load-closes-bystanders.md)
 - [Commands behind Redis waits held the memory that their release needed](redis-pipeline-behind-wait-deadlocks.md)
 - [A live worker's renewals stood in line for longer than its lease](renewals-stand-in-line.md)
+- [A worker's second connection had only the last third of its lease](spare-renewal-comes-late.md)
 - [A rerun waited 14 s for an allreduce that it had no part in](rerun-waits-behind-unrelated-total.md)
 - [Renewals of short leases crowded out the tasks](short-leases-crowd-out-tasks.md)
 - [A slow backup stalled bulk writers](slow-backup-stalls-writers.md)

@@ -213,11 +213,14 @@ final class HeldTasks {
         return release;
     }
 
-    /** A renewal that is still unanswered may be behind large calls, so the next goes on another connection. */
+    /**
+     * A renewal that is still unanswered may be behind large calls, so the next goes on another connection. After a late
+     * one it goes on both, or the other connection would again have only the last third of the lease.
+     */
     private void renew() {
-        Request<Object> renew;
+        Request<Object> own = null;
+        Request<Object> spare = null;
         int grant;
-        boolean apart;
         synchronized (this) {
             boolean mayDial = beatsBeforeRedial-- <= 0 && !renewingApart;
             beatsUnanswered = renewing ? beatsUnanswered + 1 : 0;
@@ -229,18 +232,28 @@ final class HeldTasks {
                     || (renewing && !mayDial)) {
                 return;
             }
-            apart = renewing;
+            if (!renewing) {
+                own = renewalVia(caller);
+            }
+            if (mayDial && (renewing || promptInARow == 0)) {
+                spare = renewalVia(caller.withDeadline(lease));
+                renewingApart = true;
+            }
             renewing = true;
-            renewingApart |= apart;
-            renew = renewalVia(apart ? caller.withDeadline(lease) : caller);
             grant = grants;
         }
-        if (apart) {
-            var unused = caller.engine().spareConnection().submit(renew);
-        } else {
-            caller.engine().submitPaced(renew);
+        if (own != null) {
+            caller.engine().submitPaced(own);
+            follow(own, grant, false);
         }
-        renew.whenComplete((held, failure) -> {
+        if (spare != null) {
+            var unused = caller.engine().spareConnection().submit(spare);
+            follow(spare, grant, true);
+        }
+    }
+
+    private void follow(Request<Object> renewal, int grant, boolean apart) {
+        renewal.whenComplete((held, failure) -> {
             noteCancellation(failure);
             renewed(grant, apart, Boolean.FALSE.equals(held) || cancellation != null);
         });

@@ -241,6 +241,22 @@ class TasksTest {
     }
 
     @Test
+    void theRenewalAfterALateOneGoesOnBothConnectionsAtOnce() {
+        ada.tasks("t", 3).withLease(Duration.ofMillis(1500)).runAsync(task -> new CompletableFuture<>());
+        cluster.next().answer(new long[] {2});
+        cluster.run(2100);
+        sent(2).forEach(renew -> renew.answer(true));
+
+        cluster.run(500);
+        List<Received> both = sent(2);
+        assertThat(both.get(0).connection()).isNotSameAs(both.get(1).connection());
+
+        both.forEach(renew -> renew.answer(true));
+        cluster.run(500);
+        assertThat(cluster.takeAll()).hasSize(1);
+    }
+
+    @Test
     void unansweredRenewalsOfAShortLeaseOpenOneConnectionASecond() {
         ada.tasks("t", 3).withLease(Duration.ofMillis(30)).runAsync(task -> new CompletableFuture<>());
         cluster.next().answer(new long[] {2});

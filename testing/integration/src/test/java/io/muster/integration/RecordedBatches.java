@@ -114,7 +114,8 @@ final class RecordedBatches {
     private static String text(Object value) {
         return switch (value) {
             case byte[] bytes -> new String(bytes, UTF_8);
-            case List<?> list -> list.stream().map(RecordedBatches::text).toList().toString();
+            case List<?> list ->
+                list.stream().map(RecordedBatches::text).toList().toString();
             case null, default -> String.valueOf(value);
         };
     }
