@@ -108,6 +108,17 @@ They were forked from one process for each machine, and had a `worker_memory` of
 - **Packs took 15 s each,** since each reads a range from all 250 shares. That made most of 3.7 million requests, which an object store would bill and limit.
 - The driver used 39 s of CPU and 895 MiB. Submitting the 6,000 calls took it about 12 s.
 
+## The third sitting
+
+### Its questions
+
+One machine shows that [repeating late requests](forest-chores.md) hides stalls that are made up. It cannot say whether real ones are like those, or what else grows with the workers.
+
+1. Are some storage servers much slower than others? Time requests by server before each fit, and leave the slowest out, as an object store would.
+2. With storage in the same proportion, do 512 workers take a fifth of the time of 64? The 64 come first, and rehearse the rest.
+3. Does the night on 1,000 workers bill 3.2 µs for a row and tree, with the shorter front and enough storage?
+4. If the budget lasts: does the front still grow with the workers, up to 6,000?
+
 ## What to do next
 
 1. Give a worker only its own bundle's terms, and merge the categories' tallies and sums without barriers. The front took 30 s on 512 workers, 51 on 1,000 and 114 on 6,000.
