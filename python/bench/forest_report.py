@@ -73,7 +73,7 @@ def print_steps(steps: list[Any], chores: list[Any]) -> None:
             print(f"  {spread(column):>24}  {title}")
 
 
-def print_machines(samples: list[Any], first: float, last: float) -> None:
+def print_machines(samples: list[Any], first: float, last: float, step_seconds: int) -> None:
     roles: dict[str, Any] = defaultdict(lambda: defaultdict(list))
     for machine, role, now, counts, available in samples:
         if first - 1 <= now <= last + 1:
@@ -89,6 +89,11 @@ def print_machines(samples: list[Any], first: float, last: float) -> None:
             f"{spread((((own[:, 3] + own[:, 4]) / own[:, 5]).max() / 1e6 for own in steps), 0)} MB/s at their peaks,",
             f"at least {min(own[:, -1].min() for own in series) / 2**20:.1f} GiB free",
         )
+        times = numpy.arange(first, last + step_seconds, step_seconds)
+        counts = [sum(numpy.interp(times, own[:, 5], own[:, k]) for own in series) for k in range(5)]
+        busy, _, ticks, received, sent = numpy.diff(counts)
+        rates = (received + sent) / len(series) / step_seconds / 1e6
+        print("  % busy and MB/s over time:", *(f"{a:.0f}/{b:.0f}" for a, b in zip(100 * busy / ticks.clip(1), rates)))
 
 
 def main() -> None:
@@ -111,7 +116,7 @@ def main() -> None:
     print_processes("driver", lines["driver"], first, last, options.step)
     cores = [used / (end - start) for _, start, end, used, *_ in lines["driver"][1:] if end < last]
     print(f"  {spread(cores)} cores, by the second")
-    print_machines(lines["machine"], first, last)
+    print_machines(lines["machine"], first, last, options.step)
 
 
 if __name__ == "__main__":
