@@ -20,7 +20,7 @@ import muster.worker
 from muster._forest import retries, shelf, table
 from muster._objects import Allreduce, Queue
 from muster._run import storage
-from muster._teams import captains, chores, members, subtrees, tops
+from muster._teams import captains, chores, members, subtrees, tops, transfers
 from muster._teams.board import Board
 from muster._teams.plan import Layout, Plan
 from muster._teams.records import record_of
@@ -62,6 +62,41 @@ def test_so_do_any_teams_with_any_number_of_workers(run, monkeypatch, tmp_path, 
         assert nodes_of(forest.set_params(run=night).fit(*data)) == expected
         assert not night.client.map("run/leftovers").size()
     assert not list(tmp_path.glob("*/*"))
+
+
+@pytest.mark.parametrize("piece_bytes", [5, 64, 1001])
+def test_moved_rows_may_be_cut_into_pieces_anywhere(monkeypatch, piece_bytes):
+    X = numpy.random.default_rng(0).random((400, 6))
+    X[:, 0].sort()  # So some shares have no row of a pack.
+    forest = RandomForestRegressor(2, growth="levels", random_state=0)
+    expected = nodes_of(forest.fit(X, X[:, 0] + X[:, 1] / 4))
+    lay_out(monkeypatch, layout_of(3, pack_rows=100))
+    monkeypatch.setattr(Plan, "piece_bytes", piece_bytes)
+    pieces = counted(monkeypatch, subtrees, "grow", lambda _place, _plan, pack: max(map(len, pack.names)))
+    assert nodes_of(forest.fit(X, X[:, 0] + X[:, 1] / 4)) == expected
+    assert max(pieces) > 1
+
+
+@pytest.mark.parametrize("action", ["read", "write"])
+def test_a_late_request_is_made_again_and_leaves_no_second_file(monkeypatch, tmp_path, action):
+    own = transfers.Transfers(shelf.StorageShelf(str(tmp_path / "work")))
+    own.read(name := own.write(b"rows"))
+    own.delete(name)
+    first, act, may_go_on = threading.Lock(), getattr(storage, action), threading.Event()
+
+    def late_once(*arguments):
+        if first.acquire(blocking=False):
+            assert may_go_on.wait(60)
+        return act(*arguments)
+
+    monkeypatch.setattr(storage, action, late_once)
+    name = own.write(b"rows")
+    assert own.read(name) == b"rows"
+    may_go_on.set()
+    own.close(60)
+    assert [path.name for path in tmp_path.glob("*/*")] == [name]
+    with pytest.raises(transfers.Closed):
+        own.write(b"rows")
 
 
 @pytest.fixture(scope="module")
@@ -261,6 +296,8 @@ def test_tops_grow_while_earlier_trees_rows_move_and_few_trees_move_at_once(run,
 
 def test_an_idle_worker_takes_on_the_share_of_one_that_is_far_behind(run, lake, expected, monkeypatch, tmp_path):
     lay_out(monkeypatch, layout_of(2, places=2, at_once=3))
+    monkeypatch.setattr(Layout, "transfers", 1)
+    monkeypatch.setattr(members, "_STUCK_IN_CHORE_SECONDS", 10**6)
     monkeypatch.setattr(captains, "_MOVES_WORTH_A_LOAD", 2)
     monkeypatch.setattr(captains, "_LEAST_PATIENCE_SECONDS", 10**6)
     first, move, reported = threading.Lock(), subtrees.move, counted(monkeypatch, Board, "report")
@@ -295,6 +332,67 @@ def test_near_the_end_another_grows_a_late_pack_and_closing_does_not_wait(run, l
     late[0].join()
     assert late[1]
     assert not list(tmp_path.glob("*/*"))
+
+
+def test_closing_does_not_wait_for_a_move_that_has_lost(run, lake, monkeypatch, tmp_path):
+    expected, first, move = fitted(lake, trees=1), threading.Lock(), subtrees.move
+    lay_out(monkeypatch, layout_of(2, places=2, holders=2, at_once=2))
+    is_closed, is_over, late = threading.Event(), threading.Event(), []
+
+    def late_once(*arguments):
+        if not first.acquire(blocking=False):
+            return move(*arguments)
+        late.append(is_closed.wait(60))
+        try:
+            return move(*arguments)
+        finally:
+            is_over.set()
+
+    monkeypatch.setattr(subtrees, "move", late_once)
+    with on_threads(4, storage=tmp_path) as night:
+        assert fitted(lake, night, trees=1) == expected
+    is_closed.set()
+    assert is_over.wait(60)
+    assert late == [True]
+    assert not list(tmp_path.glob("*/*"))
+
+
+@pytest.mark.parametrize("step", [(tops.Tops, "decide"), (subtrees, "grafted")])
+def test_a_stuck_captain_gives_its_batch_to_another(run, lake, monkeypatch, step):
+    expected, first, take_step = fitted(lake, trees=1), threading.Lock(), getattr(*step)
+    lay_out(monkeypatch, layout_of(2, places=2, pack_rows=15_000))
+    monkeypatch.setattr(members, "_STUCK_AS_CAPTAIN_SECONDS", 0.5)
+    reported, seen = counted(monkeypatch, Board, "report"), []
+
+    def stuck_once(*arguments):
+        if first.acquire(blocking=False):
+            eventually(lambda: reported)
+            seen.append(True)
+        return take_step(*arguments)
+
+    monkeypatch.setattr(*step, stuck_once)
+    with on_threads(2) as night:
+        assert fitted(lake, night, trees=1) == expected
+    eventually(lambda: seen)
+
+
+def test_a_worker_that_is_stuck_in_its_counts_calls_visitors_for_the_later_ones(run, lake, expected, monkeypatch):
+    lay_out(monkeypatch, layout_of(3, places=3, at_once=3))
+    monkeypatch.setattr(captains, "_LEAST_PATIENCE_SECONDS", 10**6)
+    monkeypatch.setattr(members, "_STUCK_IN_CHORE_SECONDS", 0.1)
+    monkeypatch.setattr(members, "_LOOK_EVERY_SECONDS", 0.05)
+    do, reported, stuck = chores.Chores.do, counted(monkeypatch, Board, "report"), []
+
+    def stuck_in_first_place(own, item):
+        if item[-2] == 0 and threading.current_thread().name.endswith("count") and not reported:
+            stuck.append(item)
+            eventually(lambda: reported)
+        do(own, item)
+
+    monkeypatch.setattr(chores.Chores, "do", stuck_in_first_place)
+    with on_threads(3) as night:
+        assert fitted(lake, night) == expected
+    assert len(stuck) == 2
 
 
 def test_workers_that_have_time_for_one_chore_each_finish_the_forest(run, lake, monkeypatch):
