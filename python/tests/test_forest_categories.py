@@ -448,3 +448,12 @@ def test_a_category_of_fractions_is_known_at_either_width(old, new):
     model = RandomForestRegressor(1, bootstrap=False).fit(X.astype("category"), [0, 3, 1] * 9)
     for predicting in model, model.to_sklearn():
         assert predicting.predict(other)[:3].tolist() == [0, 3, 1]
+
+
+def test_a_list_of_prices_whose_rows_repeat_is_not_taken_for_copies():
+    random = numpy.random.default_rng(0)
+    products, sizes = random.integers([400, 3], size=(12_000, 2)).T
+    X = pandas.DataFrame({"product": products.astype(str), "weight": random.random(400)[products], "size": sizes})
+    y = (random.normal(size=(400, 1)) + random.normal(0, 0.6, (400, 3)))[products, sizes] + sizes
+    model = RandomForestRegressor(10, growth="levels", random_state=0).fit(X[:8000], y[:8000])
+    assert model.score(X[8000:], y[8000:]) > 0.9

@@ -112,7 +112,8 @@ def orders_of(
     # A lone category has nothing to lose by a leak, and everything by a mistake here.
     has_company = len(names) > 1 or repeats[0].by_numbers.in_the_table() > 1
     has_rare_values = any(map(_has_rare_values, kept))
-    if has_copies := has_company and has_rare_values and repeats[0].are_copies(table.weighted_count):
+    most_values = max(len(own.counts) + own.rows - own.counts.sum() for own in kept)
+    if has_copies := has_company and has_rare_values and repeats[0].are_copies(table.weighted_count, most_values):
         _log.info("the table has copied rows, so each category is ordered without a row's own copies")
     for name, own in zip(names.values(), kept):
         pooled = 1 - own.counts.sum() / own.rows
