@@ -17,10 +17,10 @@ from drawn_forests import counted, drawn_forest, nodes_of, on_threads, with_code
 
 import muster
 import muster.worker
-from muster._forest import retries, shelf, table
+from muster._forest import retries, shelf, table, transfers
 from muster._objects import Allreduce, Queue
 from muster._run import storage
-from muster._teams import captains, chores, members, subtrees, tops, transfers
+from muster._teams import captains, chores, members, subtrees, tops
 from muster._teams.board import Board
 from muster._teams.plan import Layout, Plan
 from muster._teams.records import record_of

@@ -65,7 +65,8 @@ def levels_of(order: Order) -> list[Order]:
 def do_as_holder(shift: Shift, order: Order) -> bool:
     holder = _Holder(shift, order)
     try:
-        return holder.follow()
+        with shift.repeating_late_requests():
+            return holder.follow()
     except _Dismissed:
         return False
     except DidNotHappenError as error:

@@ -16,8 +16,9 @@ from .._objects import Value
 from .._run.board import patiently
 from .._run.serving import MARGIN
 from .._tasks import Task, Tasks
-from .shelf import LostError, Place
+from .shelf import LostError, Place, StorageShelf
 from .staff import Desk, Stage
+from .transfers import Transfers
 
 #: The keys in a job's map of its place and size, and of the occasion whose workers are wanted.
 RECORD, OCCASION = "record", "occasion"
@@ -25,6 +26,8 @@ RECORD, OCCASION = "record", "occasion"
 _IDLE_SECONDS = 10.0
 _RESERVED_SHARE, _MOST_RESERVED_SECONDS = 1 / 8, 30.0
 _SECONDS_TO_CLAIM = 1.0
+#: For a request of a few megabytes, and for a write that has lost to delete its file.
+_FIRST_PATIENCE_SECONDS, _WRITES_GRACE_SECONDS = 1.0, 2.0
 #: A stage's items are posted in pages, so that a worker need not fetch those of all the others.
 ITEMS_OF_A_PAGE = 32
 
@@ -78,6 +81,8 @@ def work(summons: Summons, seat: int, first_order: int) -> None:
     except Exception:
         if shift.is_wanted():  # Otherwise the driver has deleted what a late worker was using.
             raise
+    finally:
+        shift.transfers.close(_WRITES_GRACE_SECONDS)
 
 
 class Shift:
@@ -86,6 +91,7 @@ class Shift:
         self.map = self.client.map(summons.place.name)
         self._shelf = summons.place.shelf(self.client)
         self.desk, self.clock = Desk(self._shelf, summons.memory), Clock()
+        self.transfers = Transfers(self._shelf, _FIRST_PATIENCE_SECONDS)
         #: The bundles whose latest results it has made, and the longest time that it took to read one.
         self.bundles: list[int] = []
         self.reading_seconds = 0.0
@@ -107,7 +113,16 @@ class Shift:
     def posted(self, key: str) -> Any:
         if (parcel := patiently(self.map.get, key)) is None:
             raise LostError("the forest has ended")
-        return self._shelf.get(parcel)
+        return self.desk.shelf.get(parcel)
+
+    @contextmanager
+    def repeating_late_requests(self) -> Iterator[None]:
+        """Only for small values, since a large one would always seem late."""
+        self.desk.shelf = self.transfers if isinstance(self._shelf, StorageShelf) else self._shelf
+        try:
+            yield
+        finally:
+            self.desk.shelf = self._shelf
 
     def clear_if_ended(self, *maps: str) -> None:
         """It may have written there after the driver cleared them."""

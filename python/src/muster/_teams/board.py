@@ -7,10 +7,10 @@ from typing import NamedTuple
 from .._client import Client
 from .._forest.shelf import Parcel, Place
 from .._forest.shifts import Order
+from .._forest.transfers import Transfers
 from .._handle import Blocking
 from .._objects import Allreduce, Latch, Map, Queue, Semaphore
 from .._run.board import patiently
-from .transfers import Transfers
 
 #: The kinds of steps. Each place has a queue for the first two, and any worker may grow a pack.
 COUNT, MOVE, PACK = "count", "move", "pack"

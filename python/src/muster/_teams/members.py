@@ -13,6 +13,7 @@ from typing import Any, Callable
 from .. import worker
 from .._errors import MusterError
 from .._forest.shifts import Order, Shift
+from .._forest.transfers import Closed
 from .._handle import Blocking
 from .._leased import Delivery
 from .._objects import Queue
@@ -23,7 +24,6 @@ from .captains import lead_subtrees, lead_tops
 from .chores import Chores
 from .lanes import Lane, given_back
 from .plan import Plan
-from .transfers import Closed
 
 _LOOK_EVERY_SECONDS, _LONGEST_WAIT_SECONDS = 1.0, 10.0
 #: Of all workers together, at whether they are still wanted.

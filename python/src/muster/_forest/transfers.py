@@ -1,4 +1,4 @@
-"""A worker's shelf in a team. Storage answers a few requests very late, and a step would wait for its slowest."""
+"""A worker's shelf where others wait for it. Storage answers a few requests very late, and one would hold up all."""
 
 from __future__ import annotations
 
@@ -12,8 +12,8 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Any, Callable, TypeVar
 
-from .._forest.shelf import SharedShelf, StorageShelf
 from .._run.threads import settle
+from .shelf import SharedShelf, StorageShelf
 
 T = TypeVar("T")
 
@@ -33,8 +33,9 @@ class Closed(Exception):
 class Transfers(SharedShelf):
     """It makes a late request once more, and takes the first answer. A write that loses deletes its file."""
 
-    def __init__(self, shelf: SharedShelf) -> None:
-        self._shelf = shelf
+    def __init__(self, shelf: SharedShelf, first_patience: float | None = None) -> None:
+        """`first_patience` is for a request that is like none so far."""
+        self._shelf, self._first_patience = shelf, first_patience or _FIRST_PATIENCE_SECONDS
         self._repeats = threading.Semaphore(_MOST_REPEATS_AT_ONCE)
         #: Of the last requests, by their kind and size.
         self._seconds: dict[tuple[str, int], deque[float]] = {}
@@ -87,18 +88,17 @@ class Transfers(SharedShelf):
             return request()
         seconds = self._seconds.setdefault((kind, size.bit_length() // _BITS_OF_A_DIGIT), deque(maxlen=_REMEMBERED))
         start, answers = time.monotonic(), [_begun(request)]
-        while not (done := wait(answers, _patience_after(seconds.copy()), FIRST_COMPLETED).done):
+        while not (done := wait(answers, self._patience_after(seconds.copy()), FIRST_COMPLETED).done):
             if len(answers) == 1 and self._repeats.acquire(blocking=False):
                 answers.append(_begun(request))
                 _after_both(answers[0], answers[1], self._repeats.release)
         seconds.append(time.monotonic() - start)
         return done.pop().result()
 
-
-def _patience_after(seconds: deque[float]) -> float:
-    if not seconds:
-        return _FIRST_PATIENCE_SECONDS
-    return max(_LEAST_PATIENCE_SECONDS, _LATE_AT_TIMES * statistics.median(seconds))
+    def _patience_after(self, seconds: deque[float]) -> float:
+        if not seconds:
+            return self._first_patience
+        return max(_LEAST_PATIENCE_SECONDS, _LATE_AT_TIMES * statistics.median(seconds))
 
 
 def _begun(request: Callable[[], T]) -> Future[T]:
