@@ -123,6 +123,25 @@ def test_with_many_classes_the_values_of_a_class_stand_together():
     assert (numpy.diff(ranks.argsort() % 30) >= 0).all()
 
 
+def test_values_with_one_favourite_class_stand_apart_by_their_second():
+    cells = numpy.arange(600).repeat(60)
+    favourites, seconds = cells % 5, (cells % 5 + 1 + cells // 5 % 4) % 5
+    order = order_of(cells, numpy.where(numpy.arange(len(cells)) % 3, favourites, seconds), 5)
+    pairs = (favourites * 5 + seconds)[ranks_for_new(order, cells).argsort()]
+    assert numpy.count_nonzero(numpy.diff(pairs)) < 2 * 20
+
+
+def test_classes_of_which_the_values_tell_nothing_do_not_disturb_the_order():
+    random = numpy.random.default_rng(0)
+    cells = numpy.arange(1000).repeat(20)
+    targets = (cells + (random.random(len(cells)) < 0.2)) % 2
+    targets = numpy.where(random.random(len(cells)) < 0.2, random.integers(2, 70, len(cells)), targets)
+    ranks = ranks_for_new(order_of(cells, targets, 70), numpy.arange(1000))
+    assert (
+        (ranks > numpy.median(ranks[::2]) / 2 + numpy.median(ranks[1::2]) / 2) == numpy.arange(1000) % 2
+    ).mean() > 0.85
+
+
 @pytest.mark.parametrize(("values", "strays"), [(8, 0), (200, 1)])
 def test_common_values_with_one_mean_stay_apart(values, strays):
     """A fold may stand apart only if chance has put the others half a step off, which is 1.5 standard errors."""

@@ -148,16 +148,24 @@ def coarse_table(values):
     return table[:6000], table[6000:]
 
 
-@pytest.mark.parametrize("copied", [6000, 4500])
+@pytest.mark.parametrize("ends", [[6000], [4500], [6000] * 4, [5900, 5700]])
 @pytest.mark.parametrize("values", [1500, None])
-def test_small_whole_numbers_that_were_loaded_twice_train_as_if_loaded_once(values, copied):
+def test_small_whole_numbers_that_were_loaded_again_train_as_if_loaded_once(values, ends):
     (old, new), found = coarse_table(values), []
-    for table in old, pandas.concat([old, old[:copied]]):
+    for table in old, pandas.concat([old, *(old[:end] for end in ends)]):
         model = RandomForestClassifier(20, max_depth=7, growth="levels", random_state=0)
         model.fit(table, table.label, exclude=["label"])
         found.append(roc_auc_score(new.label, model.predict_proba(new)[:, 1]))
     assert found[1] > found[0] - 0.01
     assert values or model.feature_importances_[3] == 0
+
+
+def test_ids_get_no_importance_if_several_classes_are_oversampled():
+    table, _ = coarse_table(None)
+    y = numpy.random.default_rng(1).choice(4, len(table), p=[0.4, 0.3, 0.2, 0.1])
+    rows = numpy.append(range(len(y)), numpy.random.default_rng(2).choice(numpy.flatnonzero(y), 7000))
+    model = RandomForestClassifier(3, growth="levels", random_state=0).fit(table.iloc[rows], y[rows], exclude=["label"])
+    assert model.feature_importances_[3] == 0
 
 
 def test_values_that_occur_once_are_known_to_new_rows():

@@ -17,8 +17,9 @@ _SAMPLED_GROUPS = 1 << 14
 #: Separate observations that happen to be equal would have a lone dissenter more often than this.
 _AGREEING_TO_A_DISSENTER = 4
 _LEAST_SHARE_OF_LONE_ROWS = 0.1
-#: Equal rows that always come in larger numbers are more likely a panel, such as a row for each quarter.
-_MOST_LOADS = 3
+#: Groups of even sizes with more dissenters are a panel, such as one with a row for each quarter.
+_MOST_SHARE_DISSENTING = 0.01
+#: Fewer say nothing by their sizes.
 _FEWEST_GROUPS = 64
 #: A category with more values for each group may be a column of ids.
 _SHARE_OF_IDS = 0.8
@@ -82,28 +83,37 @@ class Repeats(NamedTuple):
         # The sample may hold none of a very rare class's copies.
         agreeing = (agree & ~usual[0] & (groups.sizes > 1)).sum() + (rows > 1.2 * groups.in_the_table())
         # A copied row can be outvoted by the copies of an equal one, but is never alone in that.
-        if agreeing <= _AGREEING_TO_A_DISSENTER * (~agree & (~usual & (groups.counts == 1)).any(axis=0)).sum():
+        dissenters = (~agree & (~usual & (groups.counts == 1)).any(axis=0)).sum()
+        if agreeing <= _AGREEING_TO_A_DISSENTER * dissenters:
             return False
-        is_fine, is_sparse = 2 * self.by_numbers.in_the_table() > groups.in_the_table(), _is_sparse(groups, usual)
-        has_ids = most_values > _SHARE_OF_IDS * groups.in_the_table()
-        if agree.all() and not has_ids and recur_by_chance(groups.sizes, usual[0], 1):
-            return is_fine and is_sparse  # Or else the features may simply decide the target, as in a list of prices.
-        return is_fine or is_sparse
+        is_fine = 2 * self.by_numbers.in_the_table() > groups.in_the_table()
+        if len(agree) < _FEWEST_GROUPS:
+            return is_fine
+        if not recur_by_chance(groups.sizes, usual[0], 1) and dissenters < _MOST_SHARE_DISSENTING * len(agree):
+            return True
+        # Many rows are lone, or would be had the table been loaded once.
+        is_lone = groups.sizes == numpy.gcd.reduce(groups.counts, axis=None)
+        is_sparse = groups.sizes[is_lone].sum() >= _LEAST_SHARE_OF_LONE_ROWS * groups.sizes.sum()
+        if _is_oversampled(groups, usual, is_lone):
+            return True
+        if agree.all() and most_values < _SHARE_OF_IDS * groups.in_the_table():
+            return bool(is_fine and is_sparse)  # Or else the features may decide the target, as in a list of prices.
+        return bool(is_fine or is_sparse)
 
 
-def _is_sparse(groups: Groups, usual: Array) -> bool:
-    """Whether many rows are lone, if only of the usual target, or would be had the table been loaded once."""
-    loads = min(numpy.gcd.reduce(groups.counts, axis=None), _MOST_LOADS)
-    shares = (loads * (own == loads).sum() / own.sum() for own in (groups.sizes, (groups.counts * usual).max(axis=0)))
-    return len(groups.sizes) >= _FEWEST_GROUPS and bool(max(shares) >= _LEAST_SHARE_OF_LONE_ROWS)
+def _is_oversampled(groups: Groups, usual: Array, is_lone: Array) -> bool:
+    """Whether many rows of the usual target are lone, and the other targets' groups are larger."""
+    own, others = (groups.counts * usual).max(axis=0)[usual.any(axis=0)], groups.counts[~usual]
+    if len(own) < _FEWEST_GROUPS or groups.sizes[is_lone & usual[0]].sum() < _LEAST_SHARE_OF_LONE_ROWS * own.sum():
+        return False
+    return not len(others) or bool(numpy.median(others) > numpy.median(own))
 
 
 def recur_by_chance(rows: Array, classes: Array, values: Array | int) -> bool:
     """Given that so many values have so many rows each in those classes.
 
-    Chance gives Poisson's spread or more, in every class. Copying treats many rows alike, or leaves a class alone.
+    Chance gives Poisson's spread or more. Copying treats many rows alike, or leaves the commonest class alone.
     """
     count, total, squares = (numpy.bincount(classes, values * (rows - 1.0) ** power) for power in range(3))
-    means, squares = total / count.clip(min=1), squares / count.clip(min=1)
-    is_even = squares - means**2 <= means - numpy.minimum(means, means**2) / 2
-    return bool(count[is_even].sum() < count.sum() / 2)
+    mean, square = (own[count.argmax()] / count.max() for own in (total, squares))
+    return bool(square - mean**2 > mean - min(mean, mean**2) / 2)

@@ -30,6 +30,10 @@ _MOST_SHARE_WITHIN = 0.1
 _CELLS_AT_ONCE = 1 << 20
 #: So many classes may lie on a line, as grades do.
 _MOST_CLASSES_IN_LINE = 64
+#: With more, there would be too many pairs of classes to give each its ranks.
+_MOST_CLASSES_IN_PAIRS = 32
+#: A second class is a rival from the first of these shares of the favourite's strength, and a close one from the last.
+_SHARES_OF_A_RIVAL = 0.3, 0.7
 
 
 class Order(NamedTuple):
@@ -50,9 +54,7 @@ class Order(NamedTuple):
         effects = max(each, key=each[-1].foretold_by) if len(each) > 1 else each[0]
         if numpy.count_nonzero(effects.in_training.sum(axis=1)) < 2:
             return Order(vocabulary, numpy.zeros((slots, FOLDS + 1), numpy.uint8))
-        keys = _keys(effects, None)
-        if 2 < scale.classes <= _MOST_CLASSES_IN_LINE:
-            keys = max(keys, _keys(effects, effects.main_direction()), key=effects.told_by)
+        keys = _keys(effects)
         places = numpy.flatnonzero(effects.is_common)
         keys *= len(places) + 1
         common, rows = keys[places] + numpy.arange(1, len(places) + 1)[:, None], effects.in_training[places]
@@ -97,7 +99,8 @@ class _Lone(NamedTuple):
         # A value whose rows are all equal may be a copied id, or may truly decide the target. Unless the column
         # speaks against that, the trees learn both: those in fold 0 are trusted. The pool's rows count one by one.
         repeats = numpy.where(slots > 0, 1, rows)
-        if recur_by_chance(rows / repeats, classes, repeats) and effects.folds_agree():
+        may_be_ids = len(of_lone) == lone.sum() and not recur_by_chance(rows / repeats, classes, repeats)
+        if not may_be_ids and effects.folds_agree():
             trusted |= lone & (effects.rows[:, 0].round() > 1)
         return _Lone(lone & ~trusted, trusted)
 
@@ -124,19 +127,45 @@ class _Effects:
         self._pool = self._pool - self.in_training[0, :, None] * self._means
         self._training_cells = cells
         variances = ((self._means if scale.classes else sums.squares / total) - self._means**2).clip(min=1e-300)
-        within, between, is_too_even = self._spread(variances.sum(), scale.rows)
-        self._shrinkage = max(_LEAST_SHRINKAGE, within / max(between, within / _MOST_SHRINKAGE))
+        within, between, is_too_even = self._spread(variances, scale.rows)
+        #: By channel, since a value may tell much of some classes and nothing of others.
+        self._shrinkage = _shrinkages(within, between, self.rows.sum(axis=1))
         #: As with races that have one winner each. The other folds' mean would then tell a row's own label.
         self.are_too_alike = is_too_even
         self.classes, self._deviations_of_classes = scale.classes, numpy.sqrt(variances)
         self._least_step = numpy.sqrt(variances) / _STEPS
-        self._within = within * (variances / variances.sum())
+        self._within = within.sum() * (variances / variances.sum())
 
-    def blocks(self, direction: Array | None) -> Iterator[tuple[Array, Array]]:
-        """By slot and left-out fold, and last with none left out: the class most above its share, and by how much.
+    def along(self, direction: Array) -> Array:
+        """Keys by how far each value lies in that direction."""
+        return self._steps(numpy.concatenate([(own * direction).sum(axis=2) for own in self._blocks()]), _STEPS)
 
-        With a direction, or with few classes, there is only how far the value lies along one line.
-        """
+    def by_favourites(self, with_rivals: bool) -> Array:
+        """Keys by the class most above its share. Then by its rival, if there is one, or else by how far above."""
+        found = []
+        for effects in self._blocks():
+            effects /= self._deviations_of_classes  # Or a rare class would never be the furthest.
+            favourites, sizes = effects.argmax(axis=2), effects.max(axis=2)
+            rivals = numpy.full_like(favourites, 2 * self.classes * with_rivals)
+            if with_rivals:
+                effects += self._means / self._deviations_of_classes  # A rival must be likely too.
+                strengths = numpy.take_along_axis(effects, favourites[..., None], 2)
+                numpy.put_along_axis(effects, favourites[..., None], -1, 2)
+                is_rival, is_close = (effects.max(axis=2) > share * strengths[..., 0] for share in _SHARES_OF_A_RIVAL)
+                rivals = numpy.where(is_rival, 2 * effects.argmax(axis=2) + ~is_close, rivals)
+            found.append(((favourites + 1) * (sizes > 0), rivals * (sizes > 0), sizes))
+        sides, rivals, sizes = map(numpy.concatenate, zip(*found))
+        steps = self._steps(sizes, max(_FEWEST_STEPS, _STEPS // self.classes // (1 + with_rivals)))
+        within = rivals + steps * (rivals == 2 * self.classes * with_rivals)
+        keys: Array = sides * (within.max() + 1) + within
+        return keys
+
+    def _steps(self, sizes: Array, count: int) -> Array:
+        steps: Array = _edges(sizes[:, :FOLDS].ravel(), self.in_training.ravel(), count).searchsorted(sizes)
+        return steps
+
+    def _blocks(self) -> Iterator[Array]:
+        """The effects by slot and left-out fold, and last with none left out."""
         of_pool = self._pool.sum(axis=0) / (self.in_training[0].sum() + self._shrinkage)
         for first, rows, deviations in self._deviations():
             own = slice(first, first + len(rows))
@@ -153,20 +182,13 @@ class _Effects:
             # Rare values may differ from common ones, so a lone one is measured from the pool.
             beyond = effects[pooled, FOLDS] - of_pool * all_rows[pooled] / (all_rows[pooled] + self._shrinkage)
             effects[pooled, FOLDS] = place_of_pool + (beyond / self._least_step).round() * self._least_step
-            if self._channels <= 2:
-                yield numpy.zeros(effects.shape[:2], numpy.int64), effects[..., -1]
-            elif direction is not None:
-                yield numpy.zeros(effects.shape[:2], numpy.int64), (effects * direction).sum(axis=2)
-            else:
-                effects /= self._deviations_of_classes  # Or a rare class would never be the furthest.
-                sizes = effects.max(axis=2)
-                yield (effects.argmax(axis=2) + 1) * (sizes > 0), sizes
+            yield effects
 
     def main_direction(self) -> Array:
         """The mixture of classes in which the values differ most. It is rounded, so that machines agree on it."""
         products = numpy.zeros((self._channels, self._channels))
         for _, rows, deviations in self._deviations():
-            own = deviations.sum(axis=1) / numpy.sqrt(rows.sum(axis=1) + self._shrinkage)[:, None]
+            own = deviations.sum(axis=1) / numpy.sqrt(rows.sum(axis=1)[:, None] + self._shrinkage)
             products += own.T @ own
         scales = self._deviations_of_classes * (self._means > 0) + (self._means == 0)
         direction = numpy.linalg.eigh(products / scales / scales[:, None])[1][:, -1].round(3)
@@ -203,7 +225,7 @@ class _Effects:
         return within <= _MOST_SHARE_WITHIN * between
 
     def _out_of_fold(self, rows: Array, deviations: Array) -> Array:
-        effects: Array = _of_other_folds(deviations) / (_of_other_folds(rows) + self._shrinkage)[..., None]
+        effects: Array = _of_other_folds(deviations) / (_of_other_folds(rows)[..., None] + self._shrinkage)
         return effects
 
     def _deviations(self) -> Iterator[tuple[int, Array, Array]]:
@@ -216,22 +238,36 @@ class _Effects:
             deviations[self._cells[own] - first * FOLDS, self._channel[own]] += self._amounts[own]
             yield first, rows, deviations.reshape(len(rows), FOLDS, -1)
 
-    def _spread(self, variance: float, rows: int) -> tuple[float, float, bool]:
-        """The variance within a value and between values, and whether their means differ less than chance allows."""
+    def _spread(self, variances: Array, rows: int) -> tuple[Array, Array, bool]:
+        """The variances within a value and between values, and whether their means differ less than chance allows."""
         counts = self.rows.sum(axis=1)
-        squares = numpy.concatenate([(own.sum(axis=1) ** 2).sum(axis=1) for _, _, own in self._deviations()])
-        groups, explained = numpy.count_nonzero(counts), (squares[counts > 0] / counts[counts > 0]).sum()
-        within = max(variance * rows - explained, 1e-12 * variance * rows) / max(1, rows - groups)
+        # The pool is left out of the last, since groups of one row may all be winners.
+        kept, groups = self.in_training.any(axis=1) & (numpy.arange(len(counts)) > 0), numpy.count_nonzero(counts)
+        explained, apart, of_kept = numpy.zeros((3, self._channels))
+        for first, _, deviations in self._deviations():
+            own, totals = slice(first, first + len(deviations)), deviations.sum(axis=1)
+            squares = totals**2 / counts[own, None].clip(min=1e-300)
+            explained += squares.sum(axis=0)
+            apart += squares[kept[own]].sum(axis=0)
+            of_kept += totals[kept[own]].sum(axis=0)
+        within = (variances * rows - explained).clip(min=1e-12 * variances * rows) / max(1, rows - groups)
         between = (explained - (groups - 1) * within) / max(1e-9, rows - (counts**2).sum() / rows)
-        # The pool is left out here, since groups of one row may all be winners.
-        kept = self.in_training.any(axis=1) & (numpy.arange(len(counts)) > 0)
-        others = sum(own[kept[first : first + len(own)]].sum(axis=(0, 1)) for first, _, own in self._deviations())
-        apart = (squares[kept] / counts[kept]).sum() - numpy.sum(others**2) / max(1e-9, counts[kept].sum())
-        return within, between, apart < (kept.sum() - 1 - _DEVIATIONS * math.sqrt(2 * kept.sum() + 2)) * within
+        apart -= of_kept**2 / max(1e-9, counts[kept].sum())
+        least = kept.sum() - 1 - _DEVIATIONS * math.sqrt(2 * kept.sum() + 2)
+        return within, between, apart.sum() < least * within.sum()
 
 
 def are_all_common(values: int, their_rows: float) -> bool:
     return values <= min(_MOST_VALUES_APART, their_rows / _FEWEST_ROWS_APART)
+
+
+def _shrinkages(within: Array, between: Array, counts: Array) -> Array:
+    """The channels share one, as far as chance explains how they differ."""
+    groups, shared = numpy.count_nonzero(counts), (between.sum() / within.sum()).clip(0, 1 / _LEAST_SHRINKAGE)
+    differences = (between / within).clip(0, 1 / _LEAST_SHRINKAGE) - shared
+    by_chance = _DEVIATIONS * 2 / groups * (shared + groups / counts.sum()) ** 2
+    ratios: Array = shared + differences * (1 - by_chance / max(by_chance, (differences**2).mean()))
+    return 1 / ratios.clip(min=1 / _MOST_SHRINKAGE)
 
 
 def _of_other_folds(by_fold: Array) -> Array:
@@ -243,13 +279,19 @@ def _of_other_folds(by_fold: Array) -> Array:
     return sums
 
 
-def _keys(effects: _Effects, direction: Array | None) -> Array:
-    sides, sizes = map(numpy.concatenate, zip(*effects.blocks(direction)))
-    has_sides = effects.classes > 2 and direction is None
-    steps = max(_FEWEST_STEPS, _STEPS // effects.classes) if has_sides else _STEPS
-    edges = _edges(sizes[:, :FOLDS].ravel(), effects.in_training.ravel(), steps)
-    keys: Array = sides * (len(edges) + 1) + edges.searchsorted(sizes)
-    return keys
+def _keys(effects: _Effects) -> Array:
+    """With several classes, by their favourites alone, unless another way tells more of them than chance explains."""
+    if effects.classes <= 2:
+        return effects.along(numpy.eye(max(1, effects.classes))[-1])
+    plain, others = effects.by_favourites(with_rivals=False), []
+    if effects.classes <= _MOST_CLASSES_IN_PAIRS:
+        others.append(effects.by_favourites(with_rivals=True))
+    if effects.classes <= _MOST_CLASSES_IN_LINE:
+        others.append(effects.along(effects.main_direction()))
+    if not others:
+        return plain
+    by_chance = 2 * math.sqrt(2 * numpy.count_nonzero(numpy.bincount(plain.ravel())) * effects.classes)
+    return max([plain, *others], key=lambda own: effects.told_by(own) + by_chance * (own is plain))
 
 
 def _edges(sizes: Array, weights: Array, steps: int) -> Array:
