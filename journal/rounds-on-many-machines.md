@@ -68,3 +68,12 @@ Rounds of 256 KiB then ran beside 24,000 workers of `spread`, while further mach
 `spread` made 430,000 calls a second, none of which failed, and the longest took 1.4 s. The rounds' own figures were lost when I cleared a folder.
 
 Five to eleven of 48 such machines are weak, and there are two places. So a fault that is no worse than a busy host finds no place, and each change of holder moves primaries and clients for little gain.
+
+## A second set
+
+The first set left these open. They need the same 48 nodes and 24 machines of load.
+
+1. Is this release really slower than 0.6.0 there? On one machine it is not.
+2. Do nodes still stand aside by turns, and does a lossy node now get a place?
+3. Does a rolling upgrade keep every round under a second, now that a restarted node gives its place up at once?
+4. What do `levels`, rounds of 64 KiB and `mix` take in this release?
