@@ -233,6 +233,10 @@ public final class Outliers {
         if (beginsPeriod) {
             endPeriod(now, nanos, takesClients);
         }
+        if (now < warmAt) {
+            // A restart forgets why the node stood aside. If it took work only once warm, a rollout would be stopping the next node.
+            tellDirectory(Aside.NO);
+        }
         links.review(now);
         reviewStanding();
         if (!hasWork || !isWitness) {
