@@ -76,9 +76,9 @@ final class OwnScore {
             long uploadPace,
             long now) {
         boolean isHeard = heard.size() > 1;
-        long load = isHeard && isDelayedAtItsUsualLoad(heard, stalledPercent, bytes) ? 0 : bytes;
+        long load = isDelayedAtItsUsualLoad(heard, stalledPercent, bytes) ? 0 : bytes;
         boolean isExcused = Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
-        boolean hasLasted = lasting.goesOn(isHeard ? bare(heard) : Score.PROMPT, stalledPercent, isExcused);
+        boolean hasLasted = lasting.goesOn(bare(heard), stalledPercent, isExcused);
         hasLasted |= loss.goesOn(stalledPercent, isExcused || !isHeard);
         long ownLoad = isHeir ? load / 2 : load;
         losesSegments = segments.goesOn(Testimony.mostSay(heard, each -> couldDoNoBetter(each, ownLoad, uploadPace)));
@@ -168,7 +168,11 @@ final class OwnScore {
                 : new Score(inward.ofYou().orWorse(pool(sent).ofYou()), inward.ofOthers());
     }
 
+    /** The worst witness is left out, so it takes two to show a lag. */
     private static Score pool(Collection<Score> scores) {
+        if (scores.size() < 2) {
+            return Score.PROMPT;
+        }
         return new Score(
                 Lateness.mean(scores.stream().map(Score::ofYou).toList(), true),
                 Lateness.mean(scores.stream().map(Score::ofOthers).toList(), false));

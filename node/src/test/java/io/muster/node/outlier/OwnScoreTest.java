@@ -2,10 +2,14 @@ package io.muster.node.outlier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.env.SegmentCounts;
 import io.muster.node.outlier.Testimony.Score;
 import io.muster.placement.map.Member.Aside;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnScoreTest {
@@ -88,6 +92,23 @@ class OwnScoreTest {
     void lightLossCountsOnVeryBusyHostsToo() {
         Score lossy = new Score(new Lateness(22, 1, 10), new Lateness(14, 0, 6));
         assertThat(after(100, lossy, 0)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
+    /** The counts of earlier periods still tell, though a death or the losses themselves have left it without witnesses. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void lostSegmentsCountWithTooFewTestimoniesToShowALag(int witnesses) {
+        Score late = new Score(new Lateness(100, 100, 95), new Lateness(0, 0, 0));
+        Testimony testimony = new Testimony(late, late, 1000, PACE, 0, 10, Contender.NONE);
+        for (int i = 0; i < 4; i++) {
+            score.segments.add(1, new SegmentCounts(100, 4));
+            score.segments.add(2, new SegmentCounts(100, 4));
+            score.segments.addElsewhere(new SegmentCounts(100, 0));
+            now += 600;
+            score.judge(Collections.nCopies(witnesses, testimony), List.of(), 0, 1000, 0, now);
+        }
+        assertThat(score.verdict()).isEqualTo(Aside.SLOW_NETWORK);
+        assertThat(score.lagMillis()).isZero();
     }
 
     private Aside afterLightLoss(int turns, int othersLate) {

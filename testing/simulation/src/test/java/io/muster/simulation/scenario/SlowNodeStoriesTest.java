@@ -273,6 +273,18 @@ class SlowNodeStoriesTest extends Story {
     }
 
     @Test
+    void aHolderThatRestartsTakesWorkAtOnceAndGivesWayAgainIfItIsStillSlow() {
+        delay(30, 0);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+        a.crash();
+        world.runFor(SECOND);
+        a.start();
+        within(2 * SECOND, () -> !isAside(a));
+        within(4 * SECOND, () -> primariesOn(a) > 0);
+        within(12 * SECOND, () -> isAside(a) && primariesOn(a) == 0);
+    }
+
+    @Test
     void runningClientsSpreadOntoANewNode() {
         Machine newcomer = cluster.operator().join();
         world.runFor(30 * SECOND);
