@@ -234,7 +234,7 @@ public final class Outliers {
             endPeriod(now, nanos, takesClients);
         }
         if (now < warmAt) {
-            // A restart forgets why the node stood aside. If it took work only once warm, a rollout would be stopping the next node.
+            // A restart forgets why it stood aside. It takes work now, and not once a rollout is at later nodes.
             tellDirectory(Aside.NO);
         }
         links.review(now);
