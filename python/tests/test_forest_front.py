@@ -19,6 +19,7 @@ from sklearn.metrics import r2_score
 import muster
 import muster.worker
 from muster._forest import files, front, harvest, out_of_bag, retries, shelf, shifts, staff, table
+from muster._forest.job import Job
 from muster._lake import Table
 from muster._run import storage
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
@@ -238,6 +239,31 @@ def test_one_that_keeps_failing_names_its_file_and_the_next_driver_has_the_finis
         assert fitted(lake, second) == expected
     assert [bool(counts) for counts in done] == [step >= steps.index(stage) for step in (1, 2, 3)]
     assert not list(tmp_path.glob("*/*"))
+
+
+@pytest.mark.parametrize("stage", ["survey", "bin"])
+def test_a_lone_worker_does_not_wait_for_a_write_that_hangs(run, lake, expected, tmp_path, monkeypatch, stage):
+    hung, is_freed, write, give = [], threading.Event(), storage.write, Job._give
+
+    def hang_once(*arguments):
+        if threading.current_thread() is driver:
+            return write(*arguments)
+        monkeypatch.setattr(storage, "write", write)
+        hung.append(is_freed.wait(60))
+        return write(*arguments)
+
+    def note(job, order, terms):
+        if order.name.startswith("trees"):
+            is_freed.set()
+        if order.name.startswith(stage):
+            monkeypatch.setattr(storage, "write", hang_once)
+        give(job, order, terms)
+
+    driver = threading.current_thread()
+    monkeypatch.setattr(Job, "_give", note)
+    with on_threads(storage=tmp_path) as night:
+        assert fitted(lake, night) == expected
+    assert set(hung) == {True}
 
 
 def test_a_closed_run_frees_what_a_failed_fit_left(run, lake, tmp_path, monkeypatch):
