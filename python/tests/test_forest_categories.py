@@ -215,6 +215,16 @@ def test_equal_rows_that_are_no_copies_still_order_a_category(beside):
     assert model.fit(X, y).score(X, effects > 0) > 0.85
 
 
+@pytest.mark.parametrize("beside", ["its price", "its brand"])
+def test_nor_is_a_trial_with_as_many_rows_for_each_value_taken_for_copies(beside):
+    random = numpy.random.default_rng(0)
+    products, shares = numpy.arange(400).repeat(50), random.uniform(0.3, 0.7, 400)
+    X = pandas.DataFrame({"product": products.astype(str), "x": products % (400 if beside == "its price" else 5)})
+    model = RandomForestRegressor(1, max_depth=2, growth="levels", random_state=0)
+    model.fit(X, (random.random(len(X)) < shares[products]).astype(float))
+    assert numpy.corrcoef(model.predict(X), shares[products])[0, 1] > 0.7
+
+
 def test_races_with_one_runner_do_not_make_every_new_race_a_sure_win():
     races = numpy.arange(2000).repeat(numpy.random.default_rng(0).integers(1, 9, 2000))
     model = RandomForestClassifier(10, min_samples_leaf=5, growth="levels", random_state=0)

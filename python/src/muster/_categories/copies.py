@@ -5,7 +5,6 @@ No rule can be sure: a resampled table is also a fair sample of a small populati
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -17,8 +16,8 @@ _SAMPLED_GROUPS = 1 << 14
 #: Separate observations that happen to be equal would have a lone dissenter more often than this.
 _AGREEING_TO_A_DISSENTER = 4
 _LEAST_SHARE_OF_LONE_ROWS = 0.1
-#: Groups of even sizes with more dissenters are a panel, such as one with a row for each quarter.
-_MOST_SHARE_DISSENTING = 0.01
+#: Groups of even sizes that differ more often are a panel, such as one with a row for each quarter.
+_MOST_SHARE_DIFFERING = 0.02
 #: Fewer say nothing by their sizes.
 _FEWEST_GROUPS = 64
 #: A category with more values for each group may be a column of ids.
@@ -70,7 +69,7 @@ class Repeats(NamedTuple):
             whole = Repeats(*map(Groups.merged, whole, part)) if whole else part
         return whole
 
-    def are_copies(self, rows: int, most_values: float = math.inf) -> bool:
+    def are_copies(self, rows: int, most_values: int) -> bool:
         """They are, if they seldom differ on the target, in a table whose features can tell observations apart.
 
         No category has more values than `most_values`.
@@ -86,10 +85,13 @@ class Repeats(NamedTuple):
         dissenters = (~agree & (~usual & (groups.counts == 1)).any(axis=0)).sum()
         if agreeing <= _AGREEING_TO_A_DISSENTER * dissenters:
             return False
+        # Large groups of separate observations have no lone dissenter either, but they do differ.
+        differing = (~agree).sum()
         is_fine = 2 * self.by_numbers.in_the_table() > groups.in_the_table()
+        is_fine = bool(is_fine and agreeing > _AGREEING_TO_A_DISSENTER * differing)
         if len(agree) < _FEWEST_GROUPS:
             return is_fine
-        if not recur_by_chance(groups.sizes, usual[0], 1) and dissenters < _MOST_SHARE_DISSENTING * len(agree):
+        if differing < _MOST_SHARE_DIFFERING * len(agree) and not recur_by_chance(groups.sizes, usual[0], 1):
             return True
         # Many rows are lone, or would be had the table been loaded once.
         is_lone = groups.sizes == numpy.gcd.reduce(groups.counts, axis=None)
