@@ -69,6 +69,21 @@ All features share 16,256 finer bins, and `fit` warns if that leaves over 5% hid
 A wrong guess was that the sample's rows are separate trials. A table with each row three times had all 20 features taken for codes. Copies now count once, if three
 features have many values. With fewer, equal rows are just what codes look like.
 
+That left copies passing for codes on one or two continuous features. The harm was not in their wide bins, but in the further tries that codes get: both features were tried at every node,
+and the trees were too alike. So wide bins keep that rule, and further tries count equal rows once, unless 5% of the different rows share their features with one of another target.
+These are 60 trees on two features, over three seeds, by the area under the curve. The last row is a regression's R².
+
+| Table | scikit-learn | Before | Copies count once, for the bins too | Once for the tries alone, as chosen |
+|---|---|---|---|---|
+| Oversampled | 0.753 | 0.744 | 0.731 | 0.752 |
+| Oversampled, at depth 12 | 0.794 | 0.785 | 0.783 | 0.795 |
+| Oversampled, with leaves of 20 rows | 0.794 | 0.778 | 0.789 | 0.789 |
+| Loaded twice, with leaves of 5 rows | 0.772 | 0.757 | 0.756 | 0.766 |
+| Loaded twice | 0.201 | 0.201 | 0.098 | 0.201 |
+
+The same trial showed a gap that needs no copies, and is open. On just two noisy continuous features and 8,000 to 15,000 rows, trees with no limit scored 0.729 by levels against scikit-learn's 0.757,
+and R² 0.197 against 0.262. At depth 8 they were equal. On one feature the bins help instead, with 0.768 against 0.670. Such small tables are grown as whole trees unless levels are asked for.
+
 ## What it costs
 
 Seconds for 400,000 rows, with three workers and three nodes on four cores, in three alternating pairs on a busy machine with no stolen time.

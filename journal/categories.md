@@ -33,7 +33,7 @@ How far the out-of-bag score lay above the held-out one shows the leak. On the t
 | Noise: 20 values, 1,000 rows | 0.001 | 0.042 | 0.042 | 0.042 | -0.003, 0.012 |
 | 4 values that matter only beside another feature | 0.382 | -0.010 | -0.010 | -0.010 | -0.013, -0.012 |
 
-**Pooling alone does not stop the leak,** and at 10 rows it loses the table with four rows to a value (0.428). So folds do that, and only values with one row are pooled.
+**Pooling alone does not stop the leak,** and at 10 rows it loses the table with four rows to a value (0.428). So folds do that, and only [values with one row](#values-with-one-row) are pooled.
 
 **Folds have a fault of their own,** which `TargetEncoder` shares. If values have equal means, their folds' means interleave. A tree learns each fold's number by itself,
 and a new row's number, from the whole table, lands anywhere among them. Accuracy fell from 0.95 to 0.52 while the out-of-bag score stayed at 0.90.
@@ -92,10 +92,69 @@ The price is that the ids of a table that was loaded twice get some importance, 
 since a table of fares by origin and destination lost 0.11 to that. My first form of this exception overlooked the pool, so 200 ids with 100 copies each passed for common values, and leaked again.
 
 The oversampled table now scores 0.83. Looking for copies costs 1.1 µs for a row of 100 features with 20 categories, once. A table without them keeps its folds.
-A coarse table that is simply doubled is not noticed, and scored 0.73 against 0.76. Copies that differ in a column, such as a row number, are not found.
+A coarse table that was simply doubled was not noticed, and scored 0.73 against 0.76, which the next section mends. Copies that differ in a column, such as a row number, are not found.
 
 **The test for this found an older leak.** A fold's mean was the whole sum less the fold's own. Many values have exactly equal means, and an edge between two ranks then falls on that very number.
 The subtraction's rounding error depended on the row's own label, and decided its side. On a table of noise, the category got 28% of the importance. The other folds are now added up without the row's own.
+
+## Copied rows, again
+
+The rule above still lost up to 0.06 on coarse tables, and gave the ids of a doubled table an importance of up to 0.9. The aim was one rule that needs no decision: equal rows always share a fold.
+**There is no such rule.** A resampled table is also a fair sample of a small population, and the two want opposite folds. Ids with copies are, byte for byte, postcodes that decide the target.
+On a list of prices by product and size, whose rows repeat, shared folds scored R² 0.72 where folds by place scored 0.98. So the table still decides, but by what copying cannot do and what chance cannot do.
+
+- **Copying leaves no lone dissenter.** Equal rows that are no copies may differ on the target, and the old rule counted each such group against copying. In a doubled table they differ two against two.
+  So only a target that stands alone in its group counts now. That replaced the test of whether the groups look resampled.
+- **Chance gives at least Poisson's spread of sizes,** in the commonest class too. Loading again treats many rows alike, and oversampling leaves that class alone. `recur_by_chance` tests this, on the groups
+  to notice copies, and on a column's values to decide whether any lone one is trusted.
+- **Shared folds cost little if many rows are lone,** once the sizes are divided by their common divisor. Where no rows are, and the features decide the target, folds go by place unless a column may hold ids.
+- **A common value's groups may be few and large.** One with 50 times the rows of a lone value gets the whole table's mean. That alone raised a doubled table with one number of four values from 0.795 to 0.806.
+
+These are generated tables of 8,000 rows, and 25 trees by levels. Each figure is the mean of three seeds that were not used in choosing the rules. The id's importance is in brackets.
+
+| Table, and its measure | Copies | `TargetEncoder` | Before | Now | With no copies |
+|---|---|---|---|---|---|
+| Three small whole numbers and 2,000 values. Area under the curve | Loaded twice | 0.763 | 0.759 | 0.817 | 0.815 |
+| | 80% loaded twice | | 0.780 | 0.813 | |
+| | Oversampled | 0.678 | 0.815 | 0.813 | |
+| | Bootstrapped | 0.772 | 0.766 | 0.810 | |
+| The same with a long-tailed category, and leaves of ten rows | Loaded twice | 0.787 | 0.798 | 0.808 | 0.817 |
+| | Bootstrapped | 0.789 | 0.788 | 0.786 | |
+| Small whole numbers and ids, at depth 6 | Loaded twice | 0.831 | 0.832 (0.89) | 0.837 (0) | 0.837 |
+| | Bootstrapped | 0.835 | 0.834 (0.89) | 0.837 (0.49) | |
+| Continuous numbers and ids, at depth 6. R² | Loaded twice | 0.278 | 0.355 (0.28) | 0.368 (0) | 0.370 |
+| | Bootstrapped | 0.287 | 0.353 (0.23) | 0.353 (0.23) | |
+| | Its largest targets oversampled | 0.283 | 0.232 (0.12) | 0.234 (0.12) | |
+| Prices by product, weight and size. R² | None, but rows repeat | 0.963 | 0.756 | 0.979 | |
+| 2,000 postcodes with exactly four equal rows each, and their regions. R² | None | 1.000 | 0.999 | **0.004** | |
+
+What the doubled table still loses with leaves of ten rows is the leaves' doing, as they hold five observations: with leaves of twenty it scored 0.820. A bootstrapped long-tailed table is still not noticed.
+
+**The last row is the price.** That table is one of 2,000 ids that was loaded four times, and now trains as if it had been loaded once. With a continuous number for each postcode, it scores 0.998.
+I first took only two or three loads for copies, which kept that table. An independent test then lost 0.35 of R² on a table with ids that was loaded four times, as a nightly job that appends would do.
+One of the two must lose, and ids must not leak.
+
+Two of my forms were wrong. Looking only for lone dissenters took a balanced trial, with 50 rows for each product, for copies: large groups have none either. And the exception for lists of prices
+at first let through a table of text whose classes had both been resampled, so oversampling is looked for before it.
+
+## Values with one row
+
+They were pooled for new rows too, though a value's one row may tell much of its next. They are still pooled in training, where no other fold knows them. A new row now gets the value's own rank,
+whose meaning the trees have learnt from the values that recur. Its mean is shrunk towards the pool's, since rare values may differ from common ones. The analysis of variance now takes each as a group,
+where the pool had counted as noise within one.
+
+| R² on 10,000 rows, unless it says otherwise | `TargetEncoder` | Before | Now |
+|---|---|---|---|
+| 8,000 postcodes decide the target, on 8,000 rows | 0.617 | 0.262 | 0.620 |
+| The same beside a continuous number for each, which passes for copies | 0.495 | 0.297 | 0.377 |
+| 5,000 values with a strong effect, beside three numbers | 0.769 | 0.601 | 0.772 |
+| 10,000 values | 0.587 | 0.326 | 0.580 |
+| 40,000 values | 0.287 | 0.138 | 0.268 |
+| 10,000 values with a weak effect | 0.065 | 0.020 | 0.055 |
+| A long tail | 0.559 | 0.486 | 0.553 |
+
+On other seeds, whole trees closed most of the gap in the fifth and sixth rows, so that is the bins'. A long-tailed category with a weak effect on a rare class lost 0.003 of its area under the curve, over twelve seeds.
+Such values are not kept if under 1% of the rows have values that recur, so a column of ids adds nothing to a model. Nor are they if the tally overflows, which it does beyond 262,144 values.
 
 ## Uneven weights
 
@@ -121,6 +180,27 @@ The wrong guess was the textbook's rule, the first principal component of the va
 | modeldata's computing jobs | 0.805 | 0.813 | 0.791 | 0.805 | 0.801 | 0.808 |
 
 The last column was chosen. It gives up five points on two generated tables, and keeps one feature for each column, so `max_features`, importances and `tree_.feature` keep their meanings.
+
+### A second class
+
+One rank cannot carry what a column for each class does. These options were tried to narrow the gap. They are accuracies on 15,000 rows, over two seeds. "Balanced" weighs the classes equally in training and in the score.
+
+| A value shifts the odds of | `TargetEncoder` | The favourite class | A tree on the values' effects | That tree within each favourite | The two likeliest classes | The favourite and its rival |
+|---|---|---|---|---|---|---|
+| 5 classes | 0.568 | 0.528 | 0.547 | 0.551 | 0.543 | 0.545 |
+| 10 classes | 0.449 | 0.389 | 0.391 | 0.398 | 0.395 | 0.391 |
+| 30 classes | 0.285 | 0.223 | 0.227 | 0.229 | 0.240 | 0.238 |
+| 20 uneven classes | 0.537 | 0.484 | 0.509 | 0.493 | 0.512 | 0.496 |
+| 2 of 20 uneven classes | 0.621 | 0.599 | 0.610 | 0.595 | 0.611 | 0.609 |
+| 20 uneven classes, balanced | 0.307 | 0.245 | 0.194 | 0.260 | 0.169 | 0.251 |
+| 6 grades | 0.787 | 0.729 | 0.710 | 0.716 | 0.729 | 0.727 |
+
+The last column was chosen, since it alone loses nowhere beyond the noise, and it fits nothing. The options that follow the likeliest classes forget the rare ones.
+It includes a shrinkage for each class, without which the fifth row scored 0.588. That alone, with no rival, gave 0.606 there and at most 0.007 elsewhere. The classes share one shrinkage as far as chance explains their differences.
+Rivals are used with up to 32 classes, and only if they tell more than chance would. They need ranks of two bytes from about ten classes, and a fit with 30 took a tenth longer.
+
+On three fresh seeds, 19 such tables gained from -0.002 to 0.019. **Those whose values shift many classes at once are still 0.02 to 0.06 below `TargetEncoder`.** Those whose value decides the class are within 0.004 of it.
+Closing the gap takes several columns for a category, which would change the trees' features, the saved model and the pipeline. That was not built.
 
 ## Summaries that merge
 
