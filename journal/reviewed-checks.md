@@ -206,3 +206,12 @@ Each row of the README's table of known issues has an expected failure. The clau
 
 The new Python tests of signals, items, retried jobs and renewals passed twice on two cores beside six spinners, and four times each while nodes were paused at random. Those of forests, shards, modules' versions and the pace of renewals passed once.
 The test of a very large item took 31 s on those cores, so its calls now have a deadline of 120 s. It checks no speed. `DrainTest` waits for 15 real seconds, but no delay can change its outcome.
+
+## The last changes before 0.7.0
+
+| Check | Was the old one wrong? | Now |
+|---|---|---|
+| `TaskRun`, on a team during `upgrade finish` | Yes. In seed 3270011939 at 1ed6fefe a team began 3 ms after the directory had raised the version, through a node that had not heard of it. The manual promises teams once the command has ended. | A worker that began while the command ran, and gets exactly that refusal, begins again. Its level is checked as before, and any other refusal still fails. |
+| `hostsThatAreWeakInSpellsDoNotGoOnTakingTurns` | It ignored its first 48 s. | Each of those spells may move the place once. |
+| `ExactlyFiveNodesTest`, on the growth | It allowed any further line in the status. | Only a hand-over of primaries may stand beside the expected line, and it must end. |
+| `ProgramRun`, on a named `receive` | No. This release's clients refuse that call, so the simulator cannot make it. | Nodes still accept it from clients of 0.6.0. It [reaches them as a `take`'s does](no-named-leases.md#what-a-node-refuses-nothing-new), and the programs still take. |

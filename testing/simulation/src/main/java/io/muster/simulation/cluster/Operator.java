@@ -37,6 +37,7 @@ public final class Operator {
     private final Cluster cluster;
     private int underWay;
     private boolean hasAskedToRaise;
+    private boolean isFinishingUpgrade;
 
     Operator(Cluster cluster) {
         this.cluster = cluster;
@@ -97,6 +98,7 @@ public final class Operator {
 
     /** Takes the steps of {@code muster upgrade finish} until it is done, and does not give up when it is blocked. */
     public void finishUpgrade() {
+        isFinishingUpgrade = true;
         switch (nextStepOfUpgrade()) {
             case UpgradeStep.Pin pin ->
                 pin.members()
@@ -112,10 +114,16 @@ public final class Operator {
             case UpgradeStep.Rewrite _ -> {}
             case UpgradeStep.Done _ -> {
                 cluster.world().count("operator", "upgrade finished");
+                isFinishingUpgrade = false;
                 return;
             }
         }
         cluster.world().after(UPGRADE_POLL, this::finishUpgrade);
+    }
+
+    /** Whether {@code upgrade finish} is still running. */
+    public boolean isFinishingUpgrade() {
+        return isFinishingUpgrade;
     }
 
     public boolean isUpgradeFinished() {

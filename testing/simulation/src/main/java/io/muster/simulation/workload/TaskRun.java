@@ -152,6 +152,7 @@ public final class TaskRun implements Workload {
         }
         List<Integer> begun = new ArrayList<>();
         boolean[] left = {false};
+        boolean isEarly = cluster.operator().isFinishingUpgrade();
         CompletableFuture<?> run = tasks.runAsync(task -> {
                     if (!overlaps && !begun.isEmpty()) {
                         level.checkWritten(begun.getLast(), worker);
@@ -169,12 +170,20 @@ public final class TaskRun implements Workload {
             world.note(worker, level + " -> " + result);
             if (isFragile() && result.status() == Status.ABORTED) {
                 reopen(worker, level, run, () -> work(worker, number));
-            } else if (left[0] || (team != null && team.hasLeft() && result.isOk()) || isPassing(result.status())) {
+            } else if (left[0]
+                    || (team != null && team.hasLeft() && result.isOk())
+                    || isPassing(result.status())
+                    || (isEarly && result.status() == Status.FAILED && isRefusedAsTeam(run))) {
                 worker.process().after(dice.nextLong(100 * MILLISECOND), () -> work(worker, number));
             } else {
                 level.check(result, worker, () -> work(worker, number + 1));
             }
         });
+    }
+
+    /** Teams are promised only once {@code upgrade finish} has ended, since a node may hear of the raise late. */
+    private static boolean isRefusedAsTeam(CompletableFuture<?> run) {
+        return Versions.needsRaise("a team").equals(run.exceptionNow().getMessage());
     }
 
     private CompletableFuture<Integer> load(SimulatedClient worker, int part) {
