@@ -5,7 +5,7 @@ It uses the cluster that MUSTER_CLUSTER names. The table and storage are folders
     python3 python/bench/forest_front.py night --workers 16 64 256 --rows 20000 --lake /dev/shm/lake
     python3 python/bench/forest_front.py large --workers 64 --stalled 0.01 --slow 2 --lake /dev/shm/lake
 
-Each worker has one file. The fit is stopped when the trees' order is given, and the digest is of its bins and edges.
+The fit is stopped once the table is binned, and the digest is of its bins and edges.
 """
 
 from __future__ import annotations
@@ -110,7 +110,7 @@ def hinder(pids: list[int], is_over: threading.Event) -> None:
 
 
 def fit(options: argparse.Namespace, workers: int) -> None:
-    lake, context = lake_for(options, workers), multiprocessing.get_context("fork")
+    lake, context = lake_for(options, workers * options.files), multiprocessing.get_context("fork")
     counts = numpy.frombuffer(context.RawArray("d", (workers + 1) * len(_COUNTED))).reshape(workers + 1, -1)
     tokens, is_over, figures = context.SimpleQueue(), threading.Event(), dict[str, object]()
     processes = [context.Process(target=serve, args=(own, tokens), daemon=True) for own in counts[1:]]
@@ -157,7 +157,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("shape", choices=["night", "large"])
     parser.add_argument("--workers", type=int, nargs="+", required=True)
-    parser.add_argument("--rows", type=int, default=20_000, help="of each worker's file")
+    parser.add_argument("--rows", type=int, default=20_000, help="of each file")
+    parser.add_argument("--files", type=int, default=1, help="for each worker")
     parser.add_argument("--lake", required=True, help="a folder in which the table's files are kept for later runs")
     parser.add_argument("--link", type=float, default=57, help="a process's MB a second, reads and writes together")
     parser.add_argument("--latency", type=float, default=0.03, help="a request's seconds")

@@ -5,14 +5,15 @@ from __future__ import annotations
 import hashlib
 import math
 import os
-from collections.abc import Iterator, Sequence
-from typing import Any, Callable, NamedTuple
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, Callable, NamedTuple, TypeVar
 
 import numpy
 
 from .._categories.texts import Texts
 from .._lake import Piece, Table
 from .._lake.labels import Labels, classes_of
+from .._run.threads import map_on_threads
 from .categories import Orders, Unranked
 from .compressed import Compressed
 from .front import key_of
@@ -22,9 +23,12 @@ from .shelf import Parcel, Shelf
 from .staff import Desk, Staff, Stage
 from .summary import Summary
 
+T = TypeVar("T")
+
 #: A worker's memory over the stored bytes of a piece, and of a bundle. Parquet's cells may unpack to ten times that.
 _PIECES_TO_MEMORY, _BUNDLES_TO_MEMORY = 128, 32
 _FEWEST_BUNDLE_BYTES = 2 << 20
+_MOST_READINGS_AT_ONCE = 4
 
 
 class Reading(NamedTuple):
@@ -100,9 +104,12 @@ class FileBundle(NamedTuple):
 
     def unranked(self, desk: Desk) -> Unranked | None:
         """Reads only the pieces that this worker does not hold."""
-        found, texts = [], []
-        for piece, digest, classes in self.pieces:
-            rows, _, own = desk.held(digest) or _read_again(desk, self.table, piece, digest)
+
+        def reading_of(own: tuple[Piece, bytes, object]) -> Reading:
+            return desk.held(own[1]) or _read_again(desk, self.table, *own[:2])
+
+        found, texts, lacking = [], [], [piece for piece, digest, _ in self.pieces if not desk.held(digest)]
+        for (_, _, classes), (rows, _, own) in zip(self.pieces, _side_by_side(desk, lacking, reading_of, self.pieces)):
             found.append(rows if classes is None else rows._replace(targets=classes[rows.targets]))
             texts.append(own)
         if not found:
@@ -204,12 +211,20 @@ def _bundled(pieces: Sequence[Piece], workers: int, memory: int) -> list[list[Pi
 
 
 def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> list[Found]:
-    found = []
-    for piece in pieces:
+    def count(piece: Piece) -> Found | None:
         desk.check()
-        if reading := Reading.of(table, piece):
-            found.append(Found(piece, reading.held_at(desk), reading.labels, Summary.of(reading.rows)))
-    return found
+        reading = Reading.of(table, piece)
+        return reading and Found(piece, reading.held_at(desk), reading.labels, Summary.of(reading.rows))
+
+    return list(filter(None, _side_by_side(desk, pieces, count, pieces)))
+
+
+def _side_by_side(desk: Desk, pieces: Sequence[Piece], read: Callable[[Any], T], items: Iterable[Any]) -> list[T]:
+    """A small remote file costs more in round trips than in bytes. Together they take no more room than one piece."""
+    largest = max((piece.file.size or math.inf for piece in pieces), default=math.inf)
+    threads = int(min(_MOST_READINGS_AT_ONCE, len(pieces), piece_bytes_for(desk.memory) / largest))
+    is_remote = threads > 1 and not pieces[0].file.url.startswith("file://")
+    return map_on_threads("muster-forest", threads, read, items) if is_remote else list(map(read, items))
 
 
 def _read_again(desk: Desk, table: Table, piece: Piece, digest: bytes) -> Reading:
