@@ -20,7 +20,7 @@ import muster
 import muster.worker
 from muster._forest import files, front, harvest, out_of_bag, retries, shelf, shifts, staff, table
 from muster._forest.job import Job
-from muster._lake import Table
+from muster._lake import Table, open_table
 from muster._run import storage
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
@@ -56,6 +56,20 @@ def test_a_worker_reads_a_piece_again_only_if_it_has_no_room_to_hold_it(
     with on_threads(worker_memory=memory) as night:
         assert fitted(lake, night) == expected
     assert (min(reads.values()), max(reads.values())) == (1, most_reads)
+
+
+@pytest.mark.parametrize(("memory", "at_once"), [(2 << 30, 4), (100 << 20, 1)])
+def test_remote_files_are_read_side_by_side_only_if_they_are_small(tmp_path, monkeypatch, memory, at_once):
+    rows = pandas.DataFrame({"x": numpy.random.default_rng(0).random(50_000), "y": 1.0})
+    for number in range(4):
+        fsspec.filesystem("memory").pipe(f"{tmp_path}/{number}", rows.to_parquet())
+    own, pieces = open_table(f"memory://{tmp_path}", "y", has_classes=False)
+    together, threads, read = threading.Barrier(at_once), set(), Table.read
+    monkeypatch.setattr(
+        Table, "read", lambda *all: (threads.add(threading.get_ident()), together.wait(60), read(*all))[2]
+    )
+    assert [each.piece for each in files._count(staff.Desk(shelf.Shelf(), memory), own, pieces)] == pieces
+    assert len(threads) == at_once
 
 
 def test_class_weight_costs_no_further_read(tmp_path, monkeypatch):
@@ -185,14 +199,14 @@ class Outage:
     """Has one kind of read fail during one stage, a number of times."""
 
     def __init__(self, monkeypatch, stage, owner, name, failures):
-        self.failures, self._is_due, read, give = failures, False, getattr(owner, name), muster._forest.job.Job._give
+        self.failures, self.is_due, read, give = failures, False, getattr(owner, name), muster._forest.job.Job._give
 
         def note(job, order, terms):
-            self._is_due = order.name.startswith(stage)
+            self.is_due = order.name.startswith(stage)
             give(job, order, terms)
 
         def read_or_fail(*arguments):
-            if self._is_due and self.failures > 0:
+            if self.is_due and self.failures > 0:
                 self.failures -= 1
                 raise ConnectionResetError("the store is away")
             return read(*arguments)
@@ -264,6 +278,14 @@ def test_a_lone_worker_does_not_wait_for_a_write_that_hangs(run, lake, expected,
     with on_threads(storage=tmp_path) as night:
         assert fitted(lake, night) == expected
     assert set(hung) == {True}
+
+
+def test_a_fits_first_write_is_tried_again_too(run, lake, expected, tmp_path, monkeypatch):
+    outage = Outage(monkeypatch, "", storage, "write", failures=2)
+    outage.is_due = True
+    with on_threads(storage=tmp_path) as night:
+        assert fitted(lake, night) == expected
+    assert outage.failures == 0
 
 
 def test_a_closed_run_frees_what_a_failed_fit_left(run, lake, tmp_path, monkeypatch):

@@ -162,6 +162,33 @@ def test_a_failed_save_leaves_the_earlier_model(place, request, monkeypatch):
     assert len(files.find(path)) == 1
 
 
+def failing(monkeypatch, method, errors):
+    system = fsspec.get_filesystem_class("memory")
+    original = getattr(system, method)
+
+    def call(*arguments, **keywords):
+        if errors:
+            raise errors.pop()
+        return original(*arguments, **keywords)
+
+    monkeypatch.setattr(system, method, call)
+    return errors
+
+
+@pytest.mark.parametrize("method", ["info", "_open", "mv", "cat_file"])
+def test_saving_and_loading_outlast_a_short_outage(monkeypatch, tmp_path, either_size, method):
+    url, errors = f"memory://{tmp_path}/model", failing(monkeypatch, method, [OSError("it is away")] * 2)
+    classifier().save(url)
+    assert_same(classifier(), load(url), sales(50))
+    assert (errors, len(fsspec.filesystem("memory").find(str(tmp_path)))) == ([], 1)
+
+
+def test_a_save_that_is_forbidden_fails_at_once(monkeypatch):
+    failing(monkeypatch, "_open", [PermissionError("no such key")])
+    with pytest.raises(PermissionError, match="memory://lake/model: no such key"):
+        classifier().save("memory://lake/model")
+
+
 def test_a_killed_save_leaves_the_earlier_model(tmp_path):
     classifier().save(tmp_path / "model")
     digest = hashlib.sha256((tmp_path / "model").read_bytes()).digest()

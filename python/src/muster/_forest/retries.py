@@ -17,7 +17,8 @@ _FIRST_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.1, 5.0
 _LASTING = (ValueError, TypeError, FileNotFoundError, ImportError, MemoryError)
 
 
-def despite_failures(doing: str, action: Callable[..., T], *arguments: Any) -> T:
+def despite_failures(doing: str, action: Callable[..., T], *arguments: Any, is_new_place: bool = False) -> T:
+    """Where no request has succeeded yet, a refusal more likely means wrong credentials than expired ones."""
     end, pause = None, _FIRST_PAUSE_SECONDS
     while True:
         try:
@@ -25,6 +26,8 @@ def despite_failures(doing: str, action: Callable[..., T], *arguments: Any) -> T
         except _LASTING:
             raise
         except Exception as error:
+            if is_new_place and isinstance(error, PermissionError):
+                raise
             if end is None:
                 end = time.monotonic() + SECONDS_OF_TRYING
                 logging.getLogger("muster").warning("%s", without_secrets(f"Trying again after {error!r} in {doing}"))

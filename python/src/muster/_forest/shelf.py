@@ -182,7 +182,8 @@ class StorageShelf(SharedShelf):
         return kept
 
     def prepare(self) -> None:
-        storage.write(self.folder, _MARKER, memoryview(b""))
+        doing = f"writing the forest's file {_MARKER} in storage"
+        despite_failures(doing, storage.write, self.folder, _MARKER, memoryview(b""), is_new_place=True)
 
     def is_intact(self) -> bool:
         with suppress(LostError):

@@ -8,19 +8,23 @@ import struct
 import uuid
 from collections.abc import Iterator
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import Any, Callable, NamedTuple, TypeVar
 
 import numpy
 import pyarrow
 
 from .._categories.ranks import Ranks
+from .._forest.retries import despite_failures
 from .._forest.rows import THREADS, Array
 from .._lake.errors import naming
 from .._release import RELEASE
+from .._run.storage import _is_local
 from .._run.threads import map_on_threads
 from .forest import Batch, Forest, Outline
 from .places import Place, url_in
 from .trees import Tree
+
+T = TypeVar("T")
 
 VERSION = 1
 _MAGIC = b"MUSTERFOREST"
@@ -43,16 +47,25 @@ def save(url: object, forest: Forest, estimator: dict[str, Any]) -> None:
     url = url_in(url, "a model's place")
     with naming(url):
         place = Place.of(url)
-        if place.details().get("type") == "directory":
-            raise ValueError("it is a folder, but a model is saved as one file")
         draft = place.parent / f".muster-saving-{uuid.uuid4().hex}"
-        try:
+
+        def write() -> None:
             draft.write(_parts_of(forest, estimator))
             draft.replace(place)
             place.parent.sync()
+
+        if _patiently(place, "looking for it", place.details).get("type") == "directory":
+            raise ValueError("it is a folder, but a model is saved as one file")
+        try:
+            _patiently(place, "writing it", write)
         finally:
             with suppress(Exception):  # What has failed before tells more.
                 draft.remove()
+
+
+def _patiently(place: Place, doing: str, action: Callable[[], T]) -> T:
+    """A night's model should outlast an object store's short outage. Waiting would not mend a disk's error."""
+    return action() if _is_local(place.system) else despite_failures(doing, action, is_new_place=True)
 
 
 def _parts_of(forest: Forest, estimator: dict[str, Any]) -> Iterator[bytes]:
@@ -90,12 +103,12 @@ class Saved:
         self._url = url_in(url, "a model's place")
         with naming(self._url):
             self._place = Place.of(self._url)
-            if not (details := self._place.details()):
+            if not (details := _patiently(self._place, "looking for it", self._place.details)):
                 raise FileNotFoundError
             if details["type"] == "directory":
                 raise ValueError("it is a folder, but a model is saved as one file")
             is_small = (details["size"] or 0) <= _MOST_FETCHED_BYTES
-            self._contents = memoryview(self._place.system.cat_file(self._place.path)) if is_small else None
+            self._contents = memoryview(self._fetch()) if is_small else None
             head = self._head(details["size"] if self._contents is None else len(self._contents))
             batches = [Batch(own["trees"], self._categories(Block(*own["categories"]))) for own in head["batches"]]
             classes = head["classes"] and array_from_json(head["classes"])
@@ -138,8 +151,11 @@ class Saved:
 
     def _read(self, start: int, length: int) -> Any:
         if self._contents is None:
-            return self._place.system.cat_file(self._place.path, start=start, end=start + length)
+            return self._fetch(start=start, end=start + length)
         return self._contents[start : start + length]
+
+    def _fetch(self, **bounds: int) -> Any:
+        return _patiently(self._place, "reading it", lambda: self._place.system.cat_file(self._place.path, **bounds))
 
 
 def array_as_json(array: Array) -> dict[str, Any]:
