@@ -894,23 +894,17 @@ def test_nor_does_a_private_copy_hide_that_edit(name, tmp_path, monkeypatch):
     assert "reload the module" in refusal
 
 
-def test_only_a_program_that_uses_runs_has_its_loader_patched():
-    program = """
-from importlib.machinery import SourceFileLoader
-plain = dict(vars(SourceFileLoader))
-import muster
-print(vars(SourceFileLoader) == plain, muster.Run and vars(SourceFileLoader) == plain)
-"""
-    assert output_of(python("-c", program)) == "True False\n"
-
-
 BEFORE_RUN_IS_NAMED = f"""{LOAD}
-import sys, time
+import os, sys, time
 path = pathlib.Path("pricing.py").absolute()
 source = path.read_text()
 def edit(price):
     time.sleep(0.02)
     path.write_text(source.replace("1", str(price)))
+def turn(release):
+    time.sleep(0.02)
+    os.symlink(release, "next")
+    os.replace("next", "current")
 exec(sys.argv[2])
 import muster
 with muster.Run(sys.argv[1], workers=1) as run:
@@ -926,6 +920,8 @@ PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.module
         (PLAIN, "import muster, pricing; edit(20)", "ImportError"),
         (PLAIN, "import muster, pricing as p; edit(20); p.__spec__.loader.exec_module(p); edit(1)", "ImportError"),
         (PLAIN, "import muster; load('pricing', path); edit(20)", "ImportError"),
+        (PLAIN, "import muster, pricing; time.sleep(0.02); path.touch()", "1"),
+        (PLAIN, "turn('old'); sys.path.insert(0, 'current'); import pricing; turn('.')", "ImportError"),
         (REPLACED, "import muster, pricing; edit(20)", "ImportError"),
         (REPLACED, "import muster; load('pricing', path); edit(20)", "ImportError"),
         (REPLACED, "import pricing; edit(20)", "ImportError"),
@@ -934,6 +930,8 @@ PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.module
 )
 def test_no_edit_is_missed_before_the_program_names_run(name, tmp_path, monkeypatch, source, steps, outcome):
     (tmp_path / "pricing.py").write_text(source)
+    (tmp_path / "old").mkdir()
+    (tmp_path / "old/pricing.py").write_text("PRICE = 300")
     monkeypatch.chdir(tmp_path)
     assert output_of(python("-B", "-c", BEFORE_RUN_IS_NAMED, name, steps)).strip() == outcome
 

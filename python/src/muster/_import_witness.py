@@ -1,7 +1,7 @@
 """Notes what is in each of the program's modules as it is imported, for a `Run` that may come later.
 
-Python keeps no record of the source that it read, and the file may be edited afterwards. This is only a finder.
-Loads that ask no finder are seen by `_run/load_witness.py`, for which only a program that uses runs pays.
+Python keeps no record of the source that it read, and the file may be edited afterwards. To begin only when the
+program names `Run` would be too late, as journal/witnessing-loads.md shows.
 """
 
 from __future__ import annotations
@@ -12,17 +12,15 @@ import sys
 from _thread import get_ident
 from contextlib import suppress
 from contextvars import ContextVar
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, SourceFileLoader
 
 from ._typing import Any, Callable
 
 _STANDARD_LIBRARY = os.path.dirname(getattr(os, "__file__", None) or "?") + os.sep
+_EXEC_MODULE = getattr(SourceFileLoader.exec_module, "__code__", None)
 
 #: By name, each module's latest import and its file's digest. Reloading gives a module another spec.
 witnessed: dict[str, tuple[ModuleSpec, str | None]] = {}
-#: By name, when the file of each module that was found had last been changed.
-times_of_change: dict[str, float] = {}
-imported_before_muster = frozenset(sys.modules)
 #: Is given each module before its code runs, and whether a path may have chosen it instead of its name. It may raise.
 import_check: ContextVar[Callable[[ModuleSpec, bool], None]] = ContextVar("the check of imports")
 
@@ -60,21 +58,69 @@ class _Witness:
 
 def _note(spec: ModuleSpec | None) -> None:
     if spec is not None and getattr(spec, "has_location", False) and not is_standard(spec):
-        check_import(spec, by_path=False)
+        _check(spec, by_path=False)
         if not installation_of(spec):
-            times_of_change[spec.name] = time_of_change(spec)
             witnessed[spec.name] = spec, digest_on_disk(spec)
 
 
-def check_import(spec: ModuleSpec, by_path: bool) -> None:
+def _check(spec: ModuleSpec, by_path: bool) -> None:
     if (check := import_check.get(None)) is not None:
         check(spec, by_path)
 
 
-def time_of_change(spec: ModuleSpec) -> float:
-    with suppress(OSError):  # It may be in an archive.
-        return os.stat(str(spec.origin)).st_ctime
-    return 0.0
+class _GetCode:
+    """No finder sees a module that is loaded by its path, lazily or once more, but its loader looks `get_code` up.
+
+    A wrapper would add a frame to modules' tracebacks and warnings.
+    """
+
+    def __get__(self, loader: Any, kind: Any = None, _plain: Any = SourceFileLoader.get_code) -> Any:
+        if (caller := sys._getframe(1)).f_code is _EXEC_MODULE:
+            _note_load(caller.f_locals["module"])
+        return _plain.__get__(loader, kind)
+
+
+def _note_load(module: object) -> None:
+    spec = spec_of(module)
+    if spec is not None and _is_own(spec):
+        loads, digest = loads_of(spec), digest_on_disk(spec)
+        loads[id(module)] = digest
+        if sys.modules.get(spec.name) is module:
+            loads[None] = digest
+            witnessed[spec.name] = spec, digest
+            _check(spec, by_path=True)
+
+
+def _create_module(loader: Any, spec: Any, _plain: Any = SourceFileLoader.create_module) -> Any:
+    """For loaders that have a `get_code` of their own."""
+    is_for_copy = spec_of(sys.modules.get(spec.name)) is spec
+    if _is_own(spec) and not is_for_copy and not loads_of(spec):
+        loads_of(spec)[None] = digest_on_disk(spec)
+    return _plain(loader, spec)
+
+
+def loads_of(spec: ModuleSpec) -> dict[int | None, str | None]:
+    """Digests by the ids of the modules that were run from it. Under None is that for any other object of its name."""
+    loads: dict[int | None, str | None] = vars(spec).setdefault("_muster_loads", {})
+    return loads
+
+
+def _is_own(spec: ModuleSpec) -> bool:
+    return not is_standard(spec) and not installation_of(spec)
+
+
+def spec_of(module: object) -> ModuleSpec | None:
+    """Of a module that comes from a file."""
+    try:  # Plain access would load a lazy module.
+        spec = object.__getattribute__(module, "__spec__")
+    except (AttributeError, TypeError):
+        return None
+    return spec if isinstance(spec, ModuleSpec) and spec.has_location else None
+
+
+def digest_when_loaded(spec: ModuleSpec) -> str | None:
+    loads: dict[int | None, str | None] = getattr(spec, "_muster_loads", {})
+    return loads.get(id(sys.modules.get(spec.name))) or loads.get(None)
 
 
 def digest_on_disk(spec: Any) -> str | None:
@@ -96,6 +142,8 @@ def is_standard(spec: ModuleSpec) -> bool:
 
 _witness = _Witness()
 sys.meta_path.insert(0, _witness)
+SourceFileLoader.get_code = _GetCode()  # type: ignore[method-assign, assignment]
+SourceFileLoader.create_module = _create_module  # type: ignore[method-assign, assignment]
 os.register_at_fork(after_in_child=_witness._searches.clear)
 for _name in "muster", "muster._typing", __name__:  # They have only just been read.
     _note(sys.modules[_name].__spec__)

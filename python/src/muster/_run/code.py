@@ -9,20 +9,32 @@ import os
 import sys
 import uuid
 import zlib
+from contextlib import suppress
 from functools import cached_property, lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec, PathFinder
 from operator import is_
+from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from .._import_witness import digest_on_disk, installation_of, is_standard, time_of_change, witnessed
+from .._import_witness import (
+    digest_on_disk,
+    digest_when_loaded,
+    installation_of,
+    is_standard,
+    loads_of,
+    spec_of,
+    witnessed,
+)
 from .._release import RELEASE
 from .import_times import earliest_import_of
-from .load_witness import DOUBTFUL, DOUBTFUL_HERE, digest_when_loaded, spec_of
 from .pickling import digest_of
 
 #: For an installed file that changed about when it was imported.
 _UNKNOWN = "unknown"
+#: Begins the digest of a version that cannot be told, and so equals no other process's.
+_DOUBTFUL = "doubtful-"
+_PROCESS = uuid.uuid4().hex
 
 #: The digests of the modules whose imports were not witnessed, from when they were first seen.
 _seen: dict[str, tuple[ModuleSpec, str | None]] = {}
@@ -37,7 +49,7 @@ class Module(NamedTuple):
     path: str
 
     def is_doubtful(self) -> bool:
-        return self.digest.startswith(DOUBTFUL)
+        return self.digest.startswith(_DOUBTFUL)
 
 
 class Code:
@@ -124,7 +136,7 @@ class Imports:
         if "IPython.extensions.autoreload" not in sys.modules or self._with_installed:
             return code
         patched = {
-            spec.name: module._replace(digest=DOUBTFUL_HERE)
+            spec.name: module._replace(digest=_DOUBTFUL + _PROCESS)
             for spec in self._latest[2]
             if (module := code.modules.get(spec.name)) and digest_on_disk(spec) != module.digest
         }
@@ -154,7 +166,7 @@ class Imports:
 
 
 def note_done_without(spec: ModuleSpec) -> None:
-    _done_without[spec.name] = Module(DOUBTFUL + uuid.uuid4().hex, "", str(spec.origin))
+    _done_without[spec.name] = Module(_DOUBTFUL + uuid.uuid4().hex, "", str(spec.origin))
 
 
 def current_folders() -> list[bytes]:
@@ -219,13 +231,40 @@ def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | No
         seen, digest = known.get(spec.name, (None, None))
         if seen is spec:
             return digest
-    digest, changed_at = digest_on_disk(spec), time_of_change(spec)
-    if installation_of(spec):
-        digest = _UNKNOWN if changed_at > imported_since else digest
-    elif changed_at > earliest_import_of(spec.name):
-        digest = DOUBTFUL_HERE
+    digest = digest_on_disk(spec)
+    with suppress(OSError):  # It may be in an archive.
+        changed_at = os.stat(str(spec.origin)).st_ctime
+        if installation_of(spec):
+            digest = _UNKNOWN if changed_at > imported_since else digest
+        elif max([changed_at, *_times_of_links_to(spec)]) > earliest_import_of(spec.name):
+            digest = _DOUBTFUL + _PROCESS
     _seen[spec.name] = spec, digest
     return digest
+
+
+def _times_of_links_to(spec: ModuleSpec) -> list[float]:
+    """A deployment may turn a link to files that are older than the process."""
+    return [folder.lstat().st_ctime for folder in Path(str(spec.origin)).parents if folder.is_symlink()]
+
+
+def _note_replaced_modules() -> None:
+    """One that has put another object in its place before it could be witnessed is the file that its name finds."""
+    for name, module in sys.modules.copy().items():
+        if module is None or name == "__main__" or name in witnessed or _has_spec_named(module, name):
+            continue
+        package = name.rpartition(".")[0]
+        with suppress(Exception):  # Anything can be in `sys.modules`.
+            folders = object.__getattribute__(sys.modules[package], "__path__") if package else None
+            spec = PathFinder.find_spec(name, folders)
+            if spec is not None and spec.has_location and not is_standard(spec) and not installation_of(spec):
+                loads_of(spec)[None] = digest = _as_imported(spec)
+                witnessed[name] = spec, digest
+
+
+def _has_spec_named(module: object, name: str) -> bool:
+    with suppress(AttributeError, TypeError):
+        return bool(object.__getattribute__(module, "__spec__").name == name)
+    return False
 
 
 def _in_file(path: str) -> str | None:
@@ -234,3 +273,6 @@ def _in_file(path: str) -> str | None:
 
 def _package(spec: ModuleSpec) -> str:
     return spec.name.partition(".")[0]
+
+
+_note_replaced_modules()

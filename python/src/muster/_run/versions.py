@@ -69,8 +69,8 @@ def overdue_error(call_limit: float) -> TimeoutError:
 def other_version_error(name: str, drivers: Code) -> ImportError:
     if drivers.modules[name].is_doubtful():
         message = (
-            f"the call's worker may have another version of the module {name}, since nothing shows which one the "
-            "driver has: reload the module, or put `from muster import Run` before its import"
+            f"the file of the module {name} has changed since the driver began, and nothing shows which version the "
+            "driver has: reload the module, or import muster before it"
         )
     else:
         message = (
