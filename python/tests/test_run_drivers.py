@@ -203,6 +203,34 @@ with muster.Run(NAME, workers=int(sys.argv[2]), reuse=True) as run:
     assert printed == ["1 2 3", "1 2 3", "False True", "1 2 4"]
 
 
+def test_a_cancelled_calls_old_result_is_gone_even_if_the_collector_hears_of_it_first(program, tmp_path):
+    (tmp_path / "elsewhere").mkdir()
+    (tmp_path / "elsewhere/fast.py").touch()
+    text = """
+import threading
+from muster._run.dispatch import Dispatch
+from muster._run.results import Results
+
+def call(folder):
+    sys.path.append(folder)
+    import fast
+    return muster.worker.client().counter("made").add()
+
+def free_late(*arguments, plain=Results.free):
+    is_freeing.set()
+    time.sleep(0.5)
+    plain(*arguments)
+
+with muster.Run(NAME, workers=int(sys.argv[2]), reuse=True) as run:
+    future, is_freeing, withdraw = run.executor.submit(call, sys.argv[1]), threading.Event(), Dispatch.withdraw
+    if not run.workers:
+        Results.free, Dispatch.withdraw = free_late, lambda *arguments: withdraw(*arguments) and is_freeing.wait(60)
+    print(future.result() if run.workers else future.cancel())
+    os.kill(os.getpid(), 9)
+"""
+    assert [program(text, tmp_path / "elsewhere", workers) for workers in (1, 0, 1)] == ["1", "True", "2"]
+
+
 def test_a_restart_redoes_nothing_though_only_its_workers_import_large_packages(program):
     text = """
 def call():

@@ -46,6 +46,7 @@ class Inheritance:
         #: For the calls that wait for a worker's verdict.
         self._reserved: dict[Call, _Inherited] = {}
         self._lock = threading.Lock()
+        self._refusing = threading.RLock()
 
     def take_over(self) -> None:
         """Keeps the latest driver's results, and older ones within the bound, or failing drivers would fill the run.
@@ -89,8 +90,9 @@ class Inheritance:
     def refuse_for(self, call: Call, verdict: bool | None = None) -> None:
         """For a call that has been cancelled, or made after all."""
         self._note(call, verdict)
-        if inherited := self._reserved.pop(call, None):
-            self._release(inherited, is_used=False)
+        with self._refusing:  # If the collector hears of a cancelled call first, `cancel` waits for it here.
+            if inherited := self._reserved.pop(call, None):
+                self._release(inherited, is_used=False)
 
     def _note(self, call: Call, verdict: bool | None) -> None:
         if verdict is not None:
