@@ -2,40 +2,46 @@
 
 ## The problem
 
-Workers must run the versions of modules that the driver has. Python keeps no record of the source that it read, so `import muster` put a finder on `sys.meta_path` and patched two methods of `SourceFileLoader`.
-A program that only calls a counter had its interpreter's loader changed for a feature that it never uses.
+Workers must run the versions of modules that the driver has. Python keeps no record of the source that it read, so `import muster` puts a finder on `sys.meta_path` and patches two methods of `SourceFileLoader`.
+A program that only calls a counter has its interpreter's loader changed for a feature that it never uses. The aim was that only a program that uses `Run` should pay.
+
+The price in time is small. These are µs of CPU to import one of the program's own small modules from its bytecode, in five alternate runs of 1,000 on a busy machine:
+
+| Nothing | The finder | The finder and the patch |
+|---|---|---|
+| 43-60 | 57-70 | 76-96 |
 
 ## Options
 
-All were thought through, and only the last was built.
-
 | Option | Verdict |
 |---|---|
-| Install nothing until `Run` is named | A file that is newer than the interpreter would count as doubtful. In a notebook that is every module that was saved before its import, so most calls would be refused. |
-| An audit hook | It slows every audited event of every program, and cannot be removed. |
-| The finder gives each of the program's modules a loader of its own class | It is exact for modules that are found by name. But loads by path still need the patch, so there would be two mechanisms, and `type(loader)` would change. |
-| Look for the name `Run` in the importing code | It guesses, and a wrong guess changes what is promised without a sign. |
-| **Keep the finder, patch when `Run` or `muster.worker` is first imported, and judge the time between by the files** | Chosen. |
+| Install nothing until `Run` is named | Not built. A file that is newer than the interpreter would count as doubtful. In a notebook that is every module that was saved before its import. |
+| An audit hook | Not built. It slows every audited event of every program, and cannot be removed. |
+| The finder gives each of the program's modules a loader of its own class | Not built. It is exact for modules that are found by name, but sees no load by path. |
+| Look for the name `Run` in the importing code | Not built. A wrong guess would change what is promised without a sign. |
+| Keep the finder, patch when `Run` is first named, and judge the time between by the files | Built in 14ab1679, and taken back. |
+| **Patch at `import muster`** | Kept. |
 
-## The rule
+## Why the late patch failed
 
-Until the patch, a module can be run unseen: lazily, once more from its old spec, or by its path. So at that moment `_run/load_witness.py` goes through `sys.modules` once.
+Until the patch, a module can be run unseen: lazily, once more from its old spec, or by its path. The trial went through `sys.modules` when `Run` was first named. A module kept the finder's note if its file's digest and time of change were the same,
+and one that no finder had seen counted if its file was older than the interpreter. All the existing tests passed. An independent test of 37 programs, with the earlier build as its control, found that it was wrong in both directions.
 
-| The module | Its version |
-|---|---|
-| The finder saw it, and its file's digest and time of change are still the same | As noted. The time is needed, since a file can be edited, run again and put back. |
-| The finder saw it, and its file has changed | Doubtful, so calls that use it are refused until it is reloaded. |
-| It was loaded by its path | As for one that was imported before `muster`: its file counts if that is older than the interpreter. |
-| It has put another object in its place, unseen | The file that its name finds stands for it. That counts if the module came before `muster` and the file is older than the interpreter. Otherwise it is doubtful. |
+| Before `Run` is named | With the early patch | With the late one |
+|---|---|---|
+| A module is loaded by its path, and a deployment then turns a link, or renames a folder, to older files | Refused | **The other release's answer** |
+| An imported module's file is touched, linked, given other rights or saved with the same text | Works | Refused |
 
-The last row also mends a wrong answer. Such a module that was imported before `muster` was in nobody's list, so an edit to it went unnoticed.
+Reading found two more. A file that the program wrote and then loaded by its path was refused. And a module that was loaded by its path and replaced itself with an object went unseen, if its name found no file in the driver.
 
-## The cost
+Each wrong answer can be made a refusal, by doubting every load by path and every object without a spec. That would refuse plug-ins and stubs that work today. Each refusal can be lifted, by trusting the digest alone, which misses a file that was edited, run again and put back.
+No rule avoids both, since the evidence is gone by then. So the patch stays where it was.
 
-Two things that worked are now refused if they happen before `Run` is named: loading a file by its path that the program has just written, and editing an imported module while launched workers keep the old copy.
-The error says what to do.
+## What was kept
 
-One case is no longer seen: before `Run` is named, a module is loaded by its path and replaces itself with an object, and its name finds no file in the driver, or was imported from another before.
-Calling every such object doubtful would refuse a driver that has a stub for a package which only its workers have.
+The trial showed two wrong answers of the old code, both for a module that was imported before `muster`. `test_no_edit_is_missed_before_the_program_names_run` has both.
 
-`test_no_edit_is_missed_before_the_program_names_run` has each row.
+- If it had put another object in its place, it was in nobody's list. The file that its name finds now stands for it.
+- If a link above it had been turned to older files, those passed for what had been imported. The links' own times now count too.
+
+A renamed folder above such a module is still not seen. A folder's time of change also moves when a file is made in it, or when an overlay copies it up, so it would refuse most programs.
