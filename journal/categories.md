@@ -199,7 +199,7 @@ The last column was chosen, since it alone loses nowhere beyond the noise, and i
 It includes a shrinkage for each class, without which the fifth row scored 0.588. That alone, with no rival, gave 0.606 there and at most 0.007 elsewhere. The classes share one shrinkage as far as chance explains their differences.
 Rivals are used with up to 32 classes, and only if they tell more than chance would. They need ranks of two bytes from about ten classes, and a fit with 30 took a tenth longer.
 
-On three fresh seeds, 19 such tables gained from -0.002 to 0.019. **Those whose values shift many classes at once are still 0.02 to 0.06 below `TargetEncoder`.** Those whose value decides the class are within 0.004 of it.
+On three fresh seeds, 19 such tables gained from -0.002 to 0.019. **Those whose values shift many classes at once are still 0.01 to 0.06 below `TargetEncoder`.** Those whose value decides the class are within 0.004 of it.
 Closing the gap takes several columns for a category, which would change the trees' features, the saved model and the pipeline. That was not built.
 
 ## Summaries that merge
