@@ -255,12 +255,12 @@ def test_one_that_keeps_failing_names_its_file_and_the_next_driver_has_the_finis
     assert not list(tmp_path.glob("*/*"))
 
 
-@pytest.mark.parametrize("stage", ["survey", "bin"])
-def test_a_lone_worker_does_not_wait_for_a_write_that_hangs(run, lake, expected, tmp_path, monkeypatch, stage):
+@pytest.mark.parametrize(("stage", "is_drivers"), [("survey", False), ("bin", False), ("bin", True)])
+def test_nobody_waits_for_a_write_that_hangs(run, lake, expected, tmp_path, monkeypatch, stage, is_drivers):
     hung, is_freed, write, give = [], threading.Event(), storage.write, Job._give
 
     def hang_once(*arguments):
-        if threading.current_thread() is driver:
+        if (b"Stage" in arguments[2][:100]) != is_drivers:
             return write(*arguments)
         monkeypatch.setattr(storage, "write", write)
         hung.append(is_freed.wait(60))
@@ -273,7 +273,6 @@ def test_a_lone_worker_does_not_wait_for_a_write_that_hangs(run, lake, expected,
             monkeypatch.setattr(storage, "write", hang_once)
         give(job, order, terms)
 
-    driver = threading.current_thread()
     monkeypatch.setattr(Job, "_give", note)
     with on_threads(storage=tmp_path) as night:
         assert fitted(lake, night) == expected

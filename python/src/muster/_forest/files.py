@@ -19,7 +19,7 @@ from .compressed import Compressed
 from .front import key_of
 from .retries import despite_failures
 from .rows import Array, Rows, joined
-from .shelf import Parcel, Shelf
+from .shelf import Parcel
 from .staff import Desk, Staff, Stage
 from .summary import Summary
 
@@ -73,10 +73,10 @@ class ShelvedOrders(NamedTuple):
     vocabularies: Parcel
 
     @staticmethod
-    def of(orders: Orders, shelf: Shelf) -> ShelvedOrders:
+    def of(orders: Orders, staff: Staff) -> ShelvedOrders:
         vocabularies = Compressed(order.vocabulary for order in orders.by_feature.values())
         ranks = _with_vocabularies(orders, [None] * len(vocabularies))
-        return ShelvedOrders(shelf.put(Compressed([ranks])), shelf.put(vocabularies))
+        return ShelvedOrders(staff.shelve(Compressed([ranks])), staff.shelve(vocabularies))
 
     def for_rows(self, desk: Desk, first_row: int) -> Orders:
         """The vocabularies are needed only if the desk does not hold those rows' slots."""
@@ -166,7 +166,7 @@ class Census:
     def shelve_orders(self) -> None:
         """The bundles are then of no use once the staff's shelf is gone."""
         if isinstance(orders := self.bundles[0].orders, Orders):
-            shelved = ShelvedOrders.of(orders, self._staff.shelf)
+            shelved = ShelvedOrders.of(orders, self._staff)
             self.bundles = [bundle._replace(orders=shelved) for bundle in self.bundles]
 
     def class_totals(self) -> Array:

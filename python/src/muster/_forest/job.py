@@ -28,8 +28,19 @@ from .crew import Crew, has_no_answer
 from .holders import OVER, do_as_holder, levels_of, results_after_merging
 from .rows import THREADS
 from .shelf import LostError, Parcel, Place, SharedShelf, new_folder
-from .shifts import ITEMS_OF_A_PAGE, OCCASION, RECORD, Order, Summons, do_tasks, work
+from .shifts import (
+    FIRST_PATIENCE_SECONDS,
+    ITEMS_OF_A_PAGE,
+    OCCASION,
+    RECORD,
+    WRITES_GRACE_SECONDS,
+    Order,
+    Summons,
+    do_tasks,
+    work,
+)
 from .staff import Staff, Stage
+from .transfers import Transfers
 
 _LOOK_EVERY_SECONDS, _FIRST_LOOK_SECONDS = 0.1, 0.005
 #: The share of a stage's time so far for which its end may go unseen.
@@ -115,6 +126,9 @@ class Job(Staff):
         entry = [last_of_generation(self._run._driver), self.place.folder, self._maps]
         patiently(self._run._board.leftovers.set, self._claim[1], entry)
 
+    def shelve(self, terms: object) -> Parcel:
+        return self._transfers.put(terms)
+
     def parcels(self, stage: Stage) -> Iterator[Parcel]:
         return self._of_holders(stage) if stage.is_over_bundles else self._of_tasks(stage)
 
@@ -164,7 +178,7 @@ class Job(Staff):
     def _begin(self, order: Order, stage: Stage, sets: Sequence[Order]) -> None:
         def post(page: int) -> None:
             items = stage.items[page * ITEMS_OF_A_PAGE : (page + 1) * ITEMS_OF_A_PAGE]
-            patiently(self.map.set, order.key_of_page(page), self.shelf.put(items))
+            patiently(self.map.set, order.key_of_page(page), self.shelve(items))
 
         for own in sets if self.is_inherited else ():
             with suppress(DidNotHappenError):  # It may not have been begun.
@@ -235,9 +249,10 @@ class Job(Staff):
         """The first driver's size stays, since the tasks were cut by it."""
         self.place, self.size, self._maps = place, size, maps
         self.shelf, self.map = place.shelf(self.client), self.client.map(place.name)
+        self._transfers = Transfers(self.shelf, FIRST_PATIENCE_SECONDS)
 
     def _give(self, order: Order, terms: object) -> None:
-        patiently(self.map.set, order.name, self.shelf.put(terms))
+        patiently(self.map.set, order.name, self.shelve(terms))
         if self._summons is None:
             self._summons, self._orders = Summons(self.place, uuid.uuid4().hex[:12], self.memory), 0
             self._run.executor._require_latest()
@@ -292,6 +307,7 @@ class Job(Staff):
         self._abort_unfinished("the forest has failed")
         patiently(self.map.delete)  # First, so that late workers clear up after themselves.
         map_on_threads("muster-forest", THREADS, lambda name: patiently(self.client.map(name).delete), self._maps[1:])
+        self._transfers.close(WRITES_GRACE_SECONDS)
         self.shelf.clear()
         patiently(self._run._board.leftovers.remove, self._claim[1])
 

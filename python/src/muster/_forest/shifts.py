@@ -27,7 +27,7 @@ _IDLE_SECONDS = 10.0
 _RESERVED_SHARE, _MOST_RESERVED_SECONDS = 1 / 8, 30.0
 _SECONDS_TO_CLAIM = 1.0
 #: For a request of a few megabytes, and for a write that has lost to delete its file.
-_FIRST_PATIENCE_SECONDS, _WRITES_GRACE_SECONDS = 1.0, 2.0
+FIRST_PATIENCE_SECONDS, WRITES_GRACE_SECONDS = 1.0, 2.0
 #: A stage's items are posted in pages, so that a worker need not fetch those of all the others.
 ITEMS_OF_A_PAGE = 32
 
@@ -82,7 +82,7 @@ def work(summons: Summons, seat: int, first_order: int) -> None:
         if shift.is_wanted():  # Otherwise the driver has deleted what a late worker was using.
             raise
     finally:
-        shift.transfers.close(_WRITES_GRACE_SECONDS)
+        shift.transfers.close(WRITES_GRACE_SECONDS)
 
 
 class Shift:
@@ -91,7 +91,7 @@ class Shift:
         self.map = self.client.map(summons.place.name)
         self._shelf = summons.place.shelf(self.client)
         self.desk, self.clock = Desk(self._shelf, summons.memory), Clock()
-        self.transfers = Transfers(self._shelf, _FIRST_PATIENCE_SECONDS)
+        self.transfers = Transfers(self._shelf, FIRST_PATIENCE_SECONDS)
         #: The bundles whose latest results it has made, and the longest time that it took to read one.
         self.bundles: list[int] = []
         self.reading_seconds = 0.0

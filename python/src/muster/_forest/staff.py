@@ -98,6 +98,10 @@ class Staff:
     #: Of each worker.
     memory: int
 
+    def shelve(self, terms: object) -> Parcel:
+        """For what all tasks wait for."""
+        return self.shelf.put(terms)
+
     def parcels(self, stage: Stage) -> Iterator[Parcel]:
         """The tasks' results in their order, as they come. They stay on the shelf."""
         raise NotImplementedError
