@@ -6,7 +6,9 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
+from itertools import cycle
 from random import Random
+from types import SimpleNamespace
 
 import fsspec
 import numpy
@@ -22,6 +24,7 @@ from muster._objects import Allreduce, Queue
 from muster._run import storage
 from muster._teams import captains, chores, members, subtrees, tops
 from muster._teams.board import Board
+from muster._teams.link import Link
 from muster._teams.plan import Layout, Plan
 from muster._teams.records import record_of
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
@@ -30,6 +33,8 @@ from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _train
 def lay_out(monkeypatch, layout):
     monkeypatch.setattr(_training, "has_room", lambda *_: False)
     monkeypatch.setattr(Layout, "of", lambda *_: layout)
+    are_coded = cycle([True, False, True])
+    monkeypatch.setattr(Link, "is_limit", lambda _: next(are_coded))
 
 
 def layout_of(shares, *, places=1, holders=1, at_once=1, batch=1, group=1, pack_rows=5000):
@@ -193,6 +198,20 @@ def test_moved_rows_take_fewer_bytes_and_may_be_unlike_the_sample(monkeypatch, f
         decoded = coder.decode(numpy.frombuffer(bytes(coded[start:]), numpy.uint8), 3000)
         assert (numpy.column_stack([decoded.bins, decoded.lots.copies]) == records[:, : features + 1]).all()
     assert starts[1] / 3000 < 5 + size / 5
+
+
+def test_a_link_is_the_limit_while_it_is_hardly_ever_idle(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr("muster._teams.link.time", clock)
+    now, seen = 0, []
+    link = Link()
+    for idle_seconds in 1, 0.1, 1:
+        for _ in range(20):
+            with link.in_use(), link.in_use():
+                now += 1
+            now += idle_seconds
+        seen.append(link.is_limit())
+    assert seen == [False, True, False]
 
 
 def test_moved_rows_and_totals_are_freed_as_the_trees_are_finished(run, lake, expected, tmp_path, monkeypatch):

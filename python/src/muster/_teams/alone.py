@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import threading
 from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Callable
@@ -21,7 +20,7 @@ from .tops import Outline, Pass
 def grow_alone(desk: Desk, plan: Plan) -> Iterator[Parcel]:
     assert isinstance(desk.shelf, SharedShelf)
     desk.clear()
-    alone = _Alone(Workplace(desk.shelf, desk.memory, threading.Lock()), plan)
+    alone = _Alone(Workplace(desk.shelf, desk.memory), plan)
     return (tree for batch in plan.batches for _, tree in grow_batch(alone, desk.shelf, plan, batch))
 
 
@@ -38,7 +37,7 @@ class _Alone:
         return decide(totals)
 
     def move(self, step: int, outlines: Sequence[Outline]) -> list[list[Moved]]:
-        move = partial(subtrees.move_all, self._shelf, self._plan, outlines)
+        move = partial(subtrees.move_all, self._place, self._plan, outlines)
         return [self._shares.use(share, move) for share in self._numbers]
 
     def grow(self, step: int, packs: Sequence[Pack]) -> list[Parcel]:

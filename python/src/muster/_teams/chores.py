@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import ctypes
 import logging
 import pickle
+import sys
 import threading
 import time
 from functools import partial
@@ -28,7 +30,7 @@ class Chores:
     def __init__(self, shift: Shift, board: Board, plan: Plan) -> None:
         self._shift, self._board, self._plan = shift, board, plan
         self.shares = Shares(partial(plan.load, board.shelf))
-        self._place = subtrees.Workplace(board.shelf, shift.desk.memory, threading.Lock())
+        self._place = subtrees.Workplace(board.shelf, shift.desk.memory, shift.summons.place.folder is None)
         self._moving = threading.Semaphore(plan.layout.transfers)
 
     def do(self, item: list[Any]) -> None:
@@ -54,6 +56,8 @@ class Chores:
             if error.status is not Status.ABORTED:  # The captain posts that step again.
                 raise
         self._clear_if_late(step)
+        if step.kind != COUNT:
+            _return_free_memory()
 
     def _count_attempt(self, step: Step, party: int) -> None:
         """A chore that kills its workers would otherwise go round the whole fleet. A later driver counts afresh."""
@@ -67,7 +71,7 @@ class Chores:
 
     def _move(self, step: Step, share: int, outlines: Any) -> None:
         with self._moving:
-            moved = self.shares.use(share, partial(subtrees.move_all, self._board.shelf, self._plan, outlines))
+            moved = self.shares.use(share, partial(subtrees.move_all, self._place, self._plan, outlines))
         names = [name for own in moved for name in own.names]
         if not (self._is_awaited(step, share) and self._record(step, share, moved)):
             map_on_threads("muster-forest", _DELETES_AT_ONCE, self._board.shelf.delete, names)
@@ -102,3 +106,9 @@ class Chores:
         if not found:
             patiently(notes.delete)
             self._shift.clear_if_ended()
+
+
+def _return_free_memory() -> None:
+    """glibc keeps what each thread has freed for that thread's heap, which came to a third of a worker's memory."""
+    if sys.platform == "linux" and hasattr(library := ctypes.CDLL(None), "malloc_trim"):
+        library.malloc_trim(0)

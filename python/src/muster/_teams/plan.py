@@ -29,7 +29,7 @@ _ROWS_OF_A_CHORE, _MOST_TREES_OF_A_CHORE = 1_000_000, 32
 #: Unless the moving batches would then be replaced fewer times than this, and so keep in step.
 _FEWEST_WAVES = 4
 #: How many batches are in each phase for each holder of a place. A step lasts several chores' time, as some are slow.
-_TOPPING_OF_A_HOLDER, _MOVING_OF_A_HOLDER = 3, 8
+_TOPPING_OF_A_HOLDER, _MOVING_OF_A_HOLDER = 6, 8
 #: Moved rows are written in pieces, so that a late request holds up little. Each takes memory meanwhile.
 _PIECES_TO_PACK, _LEAST_PIECE_BYTES, _MOST_PIECE_BYTES = 8, 2 << 20, 16 << 20
 #: For the codes of moved rows: so many rows of each of so many parts.

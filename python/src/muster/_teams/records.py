@@ -1,4 +1,4 @@
-"""Drawn rows on their way to a subtree's worker. They take most of a fit's bytes, so they travel in Huffman codes.
+"""Drawn rows on their way to a subtree's worker. They are most of a fit's bytes, so a full link gets Huffman codes.
 
 A general compressor takes three times the CPU to save as much. See journal/forest-chores.md.
 """
@@ -57,11 +57,13 @@ class Coder:
             starts.append(codes.encode(records[first:end], self._tables[0], coded, starts[-1]))
         return coded[: starts[-1] + SLACK].data, numpy.array(starts)
 
-    def decode(self, coded: Array, rows: int) -> Binned:
+    def decode(self, data: Array, rows: int, is_coded: bool = True) -> Binned:
         """Its rows are to be taken as often as they have copies."""
-        in_bytes = numpy.empty((rows, self._record.itemsize), numpy.uint8)
-        codes.decode(coded, self._tables[1], numpy.empty(_DECODED_AT_ONCE, numpy.int64), in_bytes)
-        records = in_bytes.ravel().view(self._record)
+        if is_coded:
+            in_bytes = numpy.empty((rows, self._record.itemsize), numpy.uint8)
+            codes.decode(data, self._tables[1], numpy.empty(_DECODED_AT_ONCE, numpy.int64), in_bytes)
+            data = in_bytes.ravel()
+        records = data[: rows * self._record.itemsize].view(self._record)
         lots = Lots(numpy.empty(0, numpy.uint64), records["draws"].copy(), None)
         return Binned(records["bins"], lots, records["class"].ravel().astype(numpy.int32), records["amounts"].copy())
 

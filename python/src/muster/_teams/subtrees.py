@@ -15,11 +15,12 @@ from .._forest.loops.layout import LEFT_CHILD, Array
 from .._forest.shelf import SharedShelf
 from .._forest.table import Table, Tree
 from .._run.threads import map_on_threads
+from .link import Link
 from .plan import Plan
 from .records import sorted_records
 from .tops import Outline, Root, Top
 
-_READS_AT_ONCE, _WRITES_AT_ONCE = 8, 4
+_READS_AT_ONCE, _WRITES_AT_ONCE = 8, 3
 _ROWS, _BYTES = range(2)
 
 
@@ -30,6 +31,7 @@ class Moved(NamedTuple):
     names: list[str]
     #: The rows and the bytes before each subtree's, and before the end.
     firsts: Array
+    is_coded: bool
 
 
 class Pack(NamedTuple):
@@ -41,37 +43,49 @@ class Pack(NamedTuple):
     #: By share: the pieces that hold any of its rows. Bytes are counted from the first one's start.
     names: list[list[str]]
     firsts: Array
+    are_coded: list[bool]
 
 
-class Workplace(NamedTuple):
-    shelf: SharedShelf
-    memory: int
-    #: There is memory to grow one pack while another's rows arrive.
-    growing: threading.Lock
+class Workplace:
+    def __init__(self, shelf: SharedShelf, memory: int, needs_room: bool = False) -> None:
+        """`needs_room` says that moved rows wait in the cluster."""
+        self.shelf, self.memory, self.link = shelf, memory, Link(is_always_limit=needs_room)
+        #: There is memory to sort one move and to grow one pack, while others' rows travel.
+        self.sorting, self.growing = threading.Lock(), threading.Lock()
 
 
-def move_all(shelf: SharedShelf, plan: Plan, outlines: Sequence[Outline], share: Binned) -> list[Moved]:
-    return [move(shelf, plan, outline, share) for outline in outlines]
+def move_all(place: Workplace, plan: Plan, outlines: Sequence[Outline], share: Binned) -> list[Moved]:
+    return [move(place, plan, outline, share) for outline in outlines]
 
 
-def move(shelf: SharedShelf, plan: Plan, outline: Outline, share: Binned) -> Moved:
+def move(place: Workplace, plan: Plan, outline: Outline, share: Binned) -> Moved:
     """The outline's places are the subtrees' numbers."""
+    with place.sorting:
+        is_coded = place.link.is_limit()
+        data, firsts = _sorted(plan, outline, share, is_coded)
+
+    def write(start: int) -> str:
+        return place.shelf.write(bytes(data[start:][: plan.piece_bytes]))  # One that loses must not keep all in memory.
+
+    with place.link.in_use():
+        pieces = range(0, len(data) if firsts.any() else 0, plan.piece_bytes)
+        return Moved(map_on_threads("muster-forest", _WRITES_AT_ONCE, write, pieces), firsts, is_coded)
+
+
+def _sorted(plan: Plan, outline: Outline, share: Binned, is_coded: bool) -> tuple[memoryview, Array]:
     draws, terms, room = outline.sweep_of(plan.binning, share)
     subtrees, counts = numpy.full(len(draws), -1, numpy.int32), numpy.zeros(outline.places.max() + 1, numpy.int64)
     sweeps.find_places(share.bins.ravel(), draws, terms, room, subtrees, counts)
     firsts = numpy.append(0, counts.cumsum())
-    coded, starts = plan.coder.encode(sorted_records(plan.binning, share, draws, subtrees, firsts), firsts)
-
-    def write(start: int) -> str:
-        return shelf.write(bytes(coded[start:][: plan.piece_bytes]))  # A write that loses must not keep all in memory.
-
-    pieces = range(0, len(coded) if firsts[-1] else 0, plan.piece_bytes)
-    return Moved(map_on_threads("muster-forest", _WRITES_AT_ONCE, write, pieces), numpy.column_stack([firsts, starts]))
+    records = sorted_records(plan.binning, share, draws, subtrees, firsts)
+    data, starts = plan.coder.encode(records, firsts) if is_coded else (records.ravel().data, firsts * records.shape[1])
+    return data, numpy.column_stack([firsts, starts])
 
 
 def packs_of(tree: int, top: Top, by_share: Sequence[Moved], plan: Plan) -> list[Pack]:
     """A subtree with over half of the rows that a worker can take goes alone."""
     firsts, most_rows = numpy.array([own.firsts for own in by_share]), plan.layout.pack_rows // 2
+    are_coded = [own.is_coded for own in by_share]
     before, packs, first = firsts[..., _ROWS].sum(axis=0), [], 0
     while first < len(top.subtrees):
         end = max(first + 1, int(before.searchsorted(before[first] + most_rows, "right")) - 1)
@@ -79,7 +93,7 @@ def packs_of(tree: int, top: Top, by_share: Sequence[Moved], plan: Plan) -> list
         pieces = (own[:, [0, -1], _BYTES] + [0, SLACK - 1]) // plan.piece_bytes
         names = [moved.names[low : high + 1] for moved, (low, high) in zip(by_share, pieces.tolist())]
         own[..., _BYTES] -= pieces[:, :1] * plan.piece_bytes
-        packs.append(Pack(int(before[end] - before[first]), tree, top.subtrees[first:end], names, own))
+        packs.append(Pack(int(before[end] - before[first]), tree, top.subtrees[first:end], names, own, are_coded))
         first = end
     return packs
 
@@ -90,17 +104,18 @@ def grow(place: Workplace, plan: Plan, pack: Pack) -> dict[int, Tree]:
 
     def read(share: int) -> list[Array]:
         starts = pack.firsts[share, :, _BYTES].tolist()
-        first, end = starts[0], starts[-1] + SLACK
+        first, end = starts[0], starts[-1] + SLACK * pack.are_coded[share]
         data = b"".join(
             place.shelf.read(name, max(0, first - before), min(piece_bytes, end - before))
             for name, before in zip(pack.names[share], range(0, end if starts[-1] > first else 0, piece_bytes))
         )
         return [numpy.frombuffer(data or bytes(SLACK), numpy.uint8, end - first)[own - first :] for own in starts[:-1]]
 
-    fetched = map_on_threads("muster-forest", _READS_AT_ONCE, read, range(len(pack.names)))
+    with place.link.in_use():
+        fetched = map_on_threads("muster-forest", _READS_AT_ONCE, read, range(len(pack.names)))
     with place.growing:
-        for root, coded, rows in zip(pack.roots, zip(*fetched), numpy.diff(pack.firsts[..., _ROWS]).T.tolist()):
-            parts = (plan.coder.decode(own, count) for own, count in zip(coded, rows) if count)
+        for root, data, rows in zip(pack.roots, zip(*fetched), numpy.diff(pack.firsts[..., _ROWS]).T.tolist()):
+            parts = (plan.coder.decode(*own) for own in zip(data, rows, pack.are_coded) if own[1])
             grown[root.node] = Table(recipe, plan.binning, sum(rows), parts, place.memory).grow(root.key, root.depth)
     return grown
 
