@@ -30,8 +30,8 @@ _LOOK_EVERY_SECONDS, _LONGEST_WAIT_SECONDS = 1.0, 10.0
 _LOOKS_A_SECOND = 500
 #: With no progress for so long, it asks others to do its chores, or to lead its batch. It carries on all the same.
 _STUCK_IN_CHORE_SECONDS, _STUCK_AS_CAPTAIN_SECONDS = 10.0, 30.0
-#: How long the end of a fit waits for a write that has lost, and for a late count or captain to clear up.
-_WRITES_GRACE_SECONDS, _LANES_GRACE_SECONDS = 2.0, 10.0
+#: How long the end of a fit waits for a late write, count or captain to clear up. A write can outlive its process.
+_WRITES_GRACE_SECONDS, _LANES_GRACE_SECONDS = 60.0, 10.0
 #: Of a chore over a second one of its kind.
 _HEAD_START_SECONDS = 0.5
 _CAPTAIN, _VISIT = "captain", "visit"
@@ -116,7 +116,7 @@ class _Member:
     def _await_lanes(self) -> None:
         """An idle one ends with its wait. Once the forest is over, others have done any move or pack that it has."""
         if self._is_over:
-            self._board.shelf.close(_WRITES_GRACE_SECONDS)
+            self._board.shelf.close(max(0, min(_WRITES_GRACE_SECONDS, worker.seconds_left())))
         end = time.monotonic() + _LANES_GRACE_SECONDS
         for lane in self._lanes:
             limit = 0 if lane.kind in (MOVE, PACK) else max(0, end - time.monotonic())
