@@ -44,11 +44,12 @@ def _load_teams_loops(binning: Binning) -> None:
 
     share, rule, none = binning.apply(_ROWS, Lots.of(_ROWS, _RECIPE)), binning.rule, numpy.zeros(0, numpy.int64)
     layout, found = (none, none.reshape(0, 4)), none.reshape(0, histograms.SUMS)
-    cells, places, room = share.bins[:0].ravel(), none.astype(numpy.int32), sweeps.Room.of(1, 1)
+    cells, places, room = share.bins[:0].ravel(), none.astype(numpy.int32), sweeps.Room.of(1)
     outline = places.reshape(0, 4), none, binning.columns
     share.lots.draws_by_loop(0)
-    sweeps.add_rows((cells, cells, share.classes, share.amounts), outline, layout, rule, room, none)
-    sweeps.find_places(cells, cells, outline, room, places, none)
+    sweeps.add_rows((share.bins, cells, share.classes, share.amounts), outline, layout, rule, room, none)
+    sweeps.find_places(share.bins, cells, outline, room, places, none)
+    sweeps.copy_rows(share.bins, 0, share.bins[:0])
     sweeps.deal_rows((share.bins,) * 4, places, none, share.bins)
     codes.encode(share.bins[:0], none.astype(numpy.uint16), cells, 0)
     codes.decode(numpy.frombuffer(b"", numpy.uint8), none.astype(numpy.uint16), room.rows, share.bins[:0])

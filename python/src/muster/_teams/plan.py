@@ -10,7 +10,7 @@ from .._forest.binning import Binned, Binning
 from .._forest.front import Catalogue, Part
 from .._forest.shelf import Shelf
 from .._run.threads import map_on_threads
-from .records import Coder, record_of
+from .records import Coder, by_column, record_of
 
 #: How many shares a worker holds at most, and its memory over one share.
 SHARES_HELD, _SHARES_TO_MEMORY = 3, 8
@@ -110,4 +110,4 @@ class Plan(NamedTuple):
 
     def load(self, shelf: Shelf, share: int) -> Binned:
         first, end = (self.row_count * each // self.layout.shares for each in (share, share + 1))
-        return Binned.together(list(self.parts.rows_between(shelf, slice(first, end))))
+        return by_column(Binned.together(list(self.parts.rows_between(shelf, slice(first, end)))))

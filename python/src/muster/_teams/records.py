@@ -12,12 +12,12 @@ from functools import cached_property
 import numpy
 
 from .._forest.binning import Binned, Binning
-from .._forest.loops import codes, sweeps
+from .._forest.loops import cells, codes, sweeps
 from .._forest.loops.codes import CODES_AT_ONCE, LONGEST_CODE, SLACK
 from .._forest.loops.layout import Array
 from .._forest.rows import Lots
 
-_DECODED_AT_ONCE = 256
+_DECODED_AT_ONCE, _DEALT_BYTES = 256, 1 << 20
 
 
 def record_of(binning: Binning) -> numpy.dtype[numpy.void]:
@@ -30,13 +30,24 @@ def record_of(binning: Binning) -> numpy.dtype[numpy.void]:
     return numpy.dtype([*fields, ("padding", numpy.uint8, (-numpy.dtype(fields).itemsize % CODES_AT_ONCE,))])
 
 
+def by_column(rows: Binned) -> Binned:
+    """As a share is held: its bins have the same shape, but lie in memory column after column."""
+    columns = numpy.empty(rows.bins.shape[::-1], numpy.uint8)
+    cells.transpose(rows.bins, 0, len(rows.bins), columns)
+    return rows._replace(bins=columns.T)
+
+
 def sorted_records(binning: Binning, share: Binned, draws: Array, subtrees: Array, firsts: Array) -> Array:
     """As bytes by row. Each row has its subtree or else -1, and `firsts` says where each subtree's rows begin."""
     record = record_of(binning)
-    fields = share.bins, draws, share.classes.astype(record["class"].base), share.amounts
+    fields = draws, share.classes.astype(record["class"].base), share.amounts
     in_bytes = [field.ravel().view(numpy.uint8).reshape(len(draws), field.nbytes // len(draws)) for field in fields]
-    records = numpy.zeros((firsts[-1], record.itemsize), numpy.uint8)
-    sweeps.deal_rows(tuple(in_bytes), subtrees, firsts.copy(), records)
+    records, ends = numpy.zeros((firsts[-1], record.itemsize), numpy.uint8), firsts.copy()
+    room = numpy.empty((1 + _DEALT_BYTES // binning.row_bytes, binning.row_bytes), numpy.uint8)
+    for first in range(0, len(draws), len(room)):
+        sweeps.copy_rows(share.bins.T, first, bins := room[: len(draws) - first])
+        own = slice(first, first + len(room))
+        sweeps.deal_rows((bins, *(field[own] for field in in_bytes)), subtrees[own], ends, records)
     return records
 
 
@@ -44,7 +55,7 @@ class Coder:
     """It can code any record, and shortens those that are like its samples."""
 
     def __init__(self, binning: Binning, samples: Sequence[Binned]) -> None:
-        self._record, sample = record_of(binning), Binned.together(samples)
+        self._record, sample = record_of(binning), by_column(Binned.together(samples))
         rows, draws = len(sample.bins), sample.lots.draws(0) if binning.recipe.bootstrap else sample.lots.copies
         records = sorted_records(binning, sample, draws.clip(1), numpy.zeros(rows, numpy.int32), numpy.array([0, rows]))
         by_place = records.T.copy()

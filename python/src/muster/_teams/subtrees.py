@@ -75,7 +75,7 @@ def move(place: Workplace, plan: Plan, outline: Outline, share: Binned) -> Moved
 def _sorted(plan: Plan, outline: Outline, share: Binned, is_coded: bool) -> tuple[memoryview, Array]:
     draws, terms, room = outline.sweep_of(plan.binning, share)
     subtrees, counts = numpy.full(len(draws), -1, numpy.int32), numpy.zeros(outline.places.max() + 1, numpy.int64)
-    sweeps.find_places(share.bins.ravel(), draws, terms, room, subtrees, counts)
+    sweeps.find_places(share.bins.T, draws, terms, room, subtrees, counts)
     firsts = numpy.append(0, counts.cumsum())
     records = sorted_records(plan.binning, share, draws, subtrees, firsts)
     data, starts = plan.coder.encode(records, firsts) if is_coded else (records.ravel().data, firsts * records.shape[1])

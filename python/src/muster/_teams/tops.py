@@ -38,7 +38,7 @@ class Outline(NamedTuple):
     def sweep_of(self, binning: Binning, share: Binned) -> tuple[Array, tuple[Array, Array, Array], sweeps.Room]:
         """The share's draws, and what else the loops need."""
         draws = share.lots.draws_by_loop(self.seed) if binning.recipe.bootstrap else share.lots.copies
-        return draws, (self.splits, self.places, binning.columns), sweeps.Room.of(binning.row_bytes, len(self.splits))
+        return draws, (self.splits, self.places, binning.columns), sweeps.Room.of(len(self.splits))
 
 
 class Top:
@@ -104,7 +104,7 @@ class Census(NamedTuple):
         sums = numpy.zeros(self.size, numpy.int64)
         for own in self.outlines:
             draws, outline, room = own.sweep_of(binning, share)
-            rows = share.bins.ravel(), draws, share.classes, share.amounts
+            rows = share.bins.T, draws, share.classes, share.amounts
             sweeps.add_rows(rows, outline, (self.firsts, self.blocks), binning.rule, room, sums)
         return sums
 

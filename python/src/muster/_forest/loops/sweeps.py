@@ -1,5 +1,6 @@
 """The loops that send a share's drawn rows down a tree's top, a tile at a time, so each row leaves memory only once.
 
+A share's `cells` are by column, since a pass needs few of a row's bins. A wide column's high bytes follow its low ones.
 An `outline` has the top's splits, each node's place among those that are wanted, and the table's columns with their
 offsets in a row and bins of gaps. A place is ABOVE for a node that leads to a wanted one, and otherwise negative.
 """
@@ -11,12 +12,13 @@ from typing import Any, NamedTuple
 import numpy
 from numba import int64, uint64
 
-from .compiling import compiled, inlined
+from .compiling import compiled, inlined, transpose_square
 from .layout import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD, Array, Rule
 
 ABOVE = -2
-#: A tile stays in the second cache, and the rows that are counted together in the first.
-_TILE_BYTES, _FEWEST_TILE_ROWS, _COUNTED_AT_ONCE = 128 << 10, 256, 192
+#: What a pass needs of a tile stays in the second cache.
+_TILE_ROWS, _COUNTED_AT_ONCE = 4096, 512
+_COPIED_AT_ONCE = 512
 
 
 class Room(NamedTuple):
@@ -25,15 +27,13 @@ class Room(NamedTuple):
     spare_rows: Array
     #: The nodes that a tile's rows have reached, each with its first row there and the end.
     spans: Array
-    #: For the rows that are counted together: where their bins begin, their channels, and what they add.
-    starts: Array
+    #: For the rows that are counted together: their channels, and what they add.
     channels: Array
     addends: Array
 
     @staticmethod
-    def of(row_bytes: int, nodes: int) -> Room:
-        tile = max(_FEWEST_TILE_ROWS, _TILE_BYTES // max(row_bytes, 32))
-        rows, counted = numpy.empty((2, tile + 1), numpy.int64), numpy.empty((3, _COUNTED_AT_ONCE), numpy.int64)
+    def of(nodes: int) -> Room:
+        rows, counted = numpy.empty((2, _TILE_ROWS + 1), numpy.int64), numpy.empty((2, _COUNTED_AT_ONCE), numpy.int64)
         return Room(rows[0], rows[1], numpy.empty((nodes, 3), numpy.int64), *counted)
 
 
@@ -52,18 +52,19 @@ def add_draws(tickets: Array, copies: Array, copy: int, salt: Any, poisson: Arra
 
 
 @inlined
-def _bin_at(cells: Array, at: int, is_wide: bool) -> Any:
-    return int64(cells[uint64(at)]) | int64(cells[uint64(at + 1)]) << 8 if is_wide else int64(cells[uint64(at)])
+def _bin_at(cells: Array, offset: int, row: int, is_wide: bool) -> Any:
+    low = int64(cells[uint64(offset), uint64(row)])
+    return low | int64(cells[uint64(offset + 1), uint64(row)]) << 8 if is_wide else low
 
 
 @inlined
-def _part(cells: Array, width: int, rows: Array, spare: Array, split: Array, column: Array, is_wide: bool) -> int:
+def _part(cells: Array, rows: Array, spare: Array, split: Array, column: Array, is_wide: bool) -> int:
     """Moves the left child's rows first, and counts them. Nothing branches."""
     offset, last_left, gap_on_left = column[0], split[LAST_LEFT_BIN], column[1] if split[GAPS_GO_LEFT] else -1
     lefts = rights = 0
     for index in range(uint64(len(rows))):
         row = rows[index]
-        own = _bin_at(cells, row * width + offset, is_wide)
+        own = _bin_at(cells, offset, row, is_wide)
         goes_right = int64((own > last_left) & (own != gap_on_left))
         rows[uint64(lefts)] = spare[uint64(rights)] = row
         lefts, rights = lefts + 1 - goes_right, rights + goes_right
@@ -73,7 +74,7 @@ def _part(cells: Array, width: int, rows: Array, spare: Array, split: Array, col
 
 
 @inlined
-def _descend(cells: Array, width: int, draws: Array, tile: int, outline: tuple[Array, Array, Array], room: Room) -> int:
+def _descend(cells: Array, draws: Array, tile: int, outline: tuple[Array, Array, Array], room: Room) -> int:
     """Says how many spans the tile that begins at that row has."""
     (splits, places, columns), spans, count = outline, room.spans, 0
     for row in range(tile, min(tile + len(room.rows) - 1, len(draws))):
@@ -88,9 +89,9 @@ def _descend(cells: Array, width: int, draws: Array, tile: int, outline: tuple[A
             split, rows = splits[node], room.rows[first:end]
             column = columns[split[FEATURE]]
             if column[1] > GAP:
-                middle = first + _part(cells, width, rows, room.spare_rows, split, column, True)
+                middle = first + _part(cells, rows, room.spare_rows, split, column, True)
             else:
-                middle = first + _part(cells, width, rows, room.spare_rows, split, column, False)
+                middle = first + _part(cells, rows, room.spare_rows, split, column, False)
             spans[born, 0], spans[born, 1], spans[born, 2] = split[LEFT_CHILD], first, middle
             spans[born + 1, 0], spans[born + 1, 1], spans[born + 1, 2] = split[LEFT_CHILD] + 1, middle, end
             born += 2
@@ -98,16 +99,16 @@ def _descend(cells: Array, width: int, draws: Array, tile: int, outline: tuple[A
 
 
 @inlined
-def _add(cells: Array, blocks: Array, channels: int, room: Room, count: int, out: Array) -> None:
-    starts, own_channels, addends = room.starts, room.channels, room.addends
+def _add(cells: Array, blocks: Array, channels: int, room: Room, rows: Array, out: Array) -> None:
+    own_channels, addends = room.channels, room.addends
     for block in range(len(blocks)):
         offset, sums = blocks[block, 1], out[blocks[block, 3] :]
         if blocks[block, 2] > GAP:
-            for k in range(uint64(count)):
-                sums[uint64(_bin_at(cells, starts[k] + offset, True) * channels + own_channels[k])] += addends[k]
+            for k in range(uint64(len(rows))):
+                sums[uint64(_bin_at(cells, offset, rows[k], True) * channels + own_channels[k])] += addends[k]
         else:
-            for k in range(uint64(count)):
-                sums[uint64(_bin_at(cells, starts[k] + offset, False) * channels + own_channels[k])] += addends[k]
+            for k in range(uint64(len(rows))):
+                sums[uint64(_bin_at(cells, offset, rows[k], False) * channels + own_channels[k])] += addends[k]
 
 
 @compiled
@@ -119,15 +120,15 @@ def add_rows(
     room: Room,
     out: Array,
 ) -> None:
-    """To a pass's histograms. `share` has the rows' bins in a line, and their draws, classes and amounts.
+    """To a pass's histograms. `share` has its cells, and its rows' draws, classes and amounts.
 
     If rows have no amounts, the channel of draws is left empty, since it is the sum of the others.
     """
     (cells, draws, classes, amounts), (firsts, blocks) = share, layout
-    parts, width = amounts.shape[1], len(cells) // max(1, len(draws))
+    parts = amounts.shape[1]
     channels = (rule.classes or parts) + rule.counts_draws
     for tile in range(0, len(draws), len(room.rows) - 1):
-        for span in range(_descend(cells, width, draws, tile, outline, room)):
+        for span in range(_descend(cells, draws, tile, outline, room)):
             place, end = outline[1][room.spans[span, 0]], room.spans[span, 2]
             for first in range(room.spans[span, 1], end if place >= 0 else 0, _COUNTED_AT_ONCE):
                 rows = room.rows[first : min(first + _COUNTED_AT_ONCE, end)]
@@ -135,13 +136,12 @@ def add_rows(
                 for part in range(parts + rule.counts_draws if parts else 1):
                     for k in range(uint64(len(rows))):
                         row = uint64(rows[k])
-                        room.starts[k] = rows[k] * width
                         room.addends[k] = draws[row] * (amounts[row, part] if part < parts else 1)
                         if rule.classes:
                             room.channels[k] = channels - 1 if part else classes[row]
                         else:
                             room.channels[k] = part
-                    _add(cells, blocks[firsts[place] : firsts[place + 1]], channels, room, len(rows), out)
+                    _add(cells, blocks[firsts[place] : firsts[place + 1]], channels, room, rows, out)
 
 
 @compiled
@@ -149,14 +149,28 @@ def find_places(
     cells: Array, draws: Array, outline: tuple[Array, Array, Array], room: Room, found: Array, counts: Array
 ) -> None:
     """Of the drawn rows that reach a wanted node. It also counts each place's."""
-    width = len(cells) // max(1, len(draws))
     for tile in range(0, len(draws), len(room.rows) - 1):
-        for span in range(_descend(cells, width, draws, tile, outline, room)):
+        for span in range(_descend(cells, draws, tile, outline, room)):
             place, first, end = outline[1][room.spans[span, 0]], room.spans[span, 1], room.spans[span, 2]
             if place >= 0:
                 counts[place] += end - first
                 for index in range(uint64(first), uint64(end)):
                     found[uint64(room.rows[index])] = place
+
+
+@compiled
+def copy_rows(cells: Array, first: int, out: Array) -> None:
+    """As many as `out` has room for."""
+    (rows, width), step = out.shape, cells.shape[1]
+    for start in range(0, rows, _COPIED_AT_ONCE):
+        end = min(start + _COPIED_AT_ONCE, rows)
+        squared = width - width % 8 if end - start == _COPIED_AT_ONCE else 0
+        for column in range(0, squared, 8):
+            for row in range(start, end, 8):
+                transpose_square(cells, column * step + first + row, step, out, row * width + column, width)
+        for column in range(squared, width):
+            for row in range(start, end):
+                out[uint64(row), uint64(column)] = cells[uint64(column), uint64(first + row)]
 
 
 @compiled
