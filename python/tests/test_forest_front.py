@@ -375,6 +375,29 @@ def test_trees_beyond_the_drivers_room_stay_in_storage_and_work_after_the_run(
     assert nodes_of(pickle.loads(pickle.dumps(forest))) == expected
 
 
+def test_the_driver_fetches_trees_while_an_earlier_one_is_late(run, lake, tmp_path, monkeypatch):
+    forest = RandomForestRegressor(4, max_features=1, oob_score=True, growth="levels", random_state=0)
+    with pytest.warns(UserWarning, match="every tree drew"):
+        expected, first = (nodes_of(forest.fit(lake, "y")), forest.oob_score_), forest.estimators_[0].random_state
+    fetched, are_there, grow, fetch = [], threading.Event(), table.Table.grow, harvest.Harvest._fetched_or_left
+
+    def grow_late(own, seed):
+        assert seed != first or are_there.wait(60)
+        return grow(own, seed)
+
+    def note(own, parcel):
+        fetched.append(parcel)
+        if len(fetched) == 3:
+            are_there.set()
+        return fetch(own, parcel)
+
+    monkeypatch.setattr(table.Table, "grow", grow_late)
+    monkeypatch.setattr(harvest.Harvest, "_fetched_or_left", note)
+    with on_threads(2, storage=tmp_path) as night, pytest.warns(UserWarning, match="every tree drew"):
+        forest.set_params(run=night).fit(lake, "y")
+    assert ((nodes_of(forest), forest.oob_score_), len(fetched)) == (expected, 4)
+
+
 @pytest.mark.parametrize("has_storage", [False, True])
 def test_many_rows_predictions_out_of_bag_stay_out_of_the_drivers_memory(run, lake, tmp_path, monkeypatch, has_storage):
     forest = RandomForestRegressor(20, max_depth=4, max_features=3, oob_score=True, growth="levels", random_state=0)

@@ -16,8 +16,8 @@ from .table import Tree
 
 #: Of a driver's 2 GB.
 _MOST_FETCHED_BYTES = 1 << 30
-#: One at a time, the driver would fall behind a large fleet.
-_FETCHES_AT_ONCE = 4
+#: One at a time, the driver would fall behind a large fleet. A tree takes twice its room on its way.
+_FETCHES_AT_ONCE, _MOST_COMING_BYTES = 12, 1 << 28
 #: Of a leaf and its parent: at least so many on the shelf, and about so many in scikit-learn's form.
 BYTES_OF_A_LEAF, _PLAIN_BYTES_OF_A_LEAF = 40, 144
 _ABSURD_BYTES = 100 * 10**9
@@ -33,9 +33,19 @@ class Harvest:
         self._left: list[str] = []
         self._threads = Threads("muster-forest", _FETCHES_AT_ONCE)
         self._fetching: deque[Future[Tree]] = deque()
+        self._foreseen: dict[Parcel, Callable[[], Tree]] = {}
+
+    def foresee(self, parcel: Parcel) -> None:
+        """Of a tree that is done before an earlier one. Otherwise one late tree would leave all fetches for the end."""
+        if self.can_leave and isinstance(parcel, str):
+            self._foreseen[parcel] = self._fetched_or_left(parcel)
 
     def take(self, parcel: Parcel) -> Callable[[], Tree]:
         self.parcels.append(parcel)
+        is_foreseen = isinstance(parcel, str) and parcel in self._foreseen
+        return self._foreseen.pop(parcel) if is_foreseen else self._fetched_or_left(parcel)
+
+    def _fetched_or_left(self, parcel: Parcel) -> Callable[[], Tree]:
         coming_bytes = len(self._fetching) * self._largest_bytes
         if self._fetched_bytes + coming_bytes > _MOST_FETCHED_BYTES and self.can_leave and isinstance(parcel, str):
             return self.leave(parcel)
@@ -45,7 +55,7 @@ class Harvest:
         fetch: Future[Tree] = Future()
         self._fetching.append(fetch)
         self._threads.run(settle, fetch, self._shelf.get, parcel)
-        self._await_fetches(leaving=_FETCHES_AT_ONCE if self._largest_bytes else 0)
+        self._await_fetches(self._largest_bytes and min(_FETCHES_AT_ONCE, _MOST_COMING_BYTES // self._largest_bytes))
         return fetch.result
 
     @property

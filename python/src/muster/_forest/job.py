@@ -74,6 +74,9 @@ class Job(Staff):
         self._bundles = 0
         #: Is told how many of a stage's results are there, also those behind one that is lacking.
         self.on_results: Callable[[int], object] = bool
+        #: Is given each of those once, before its turn.
+        self.on_early_result: Callable[[Parcel], object] | None = None
+        self._early_keys: set[str] = set()
 
     def __enter__(self) -> Job:
         self._run.executor._require_open()
@@ -283,8 +286,13 @@ class Job(Staff):
         """Up to the first that is lacking."""
         after = order.key_of(read - 1) if read else f"{order.name}:"
         keys = patiently(self.map.keys, after, _RESULTS_AT_ONCE) if read < order.results else []
-        self.on_results(read + sum(key.startswith(f"{order.name}:") for key in keys))
+        keys = [key for key in keys if key.startswith(f"{order.name}:")]
+        self.on_results(read + len(keys))
         count = sum(key == order.key_of(task) for task, key in enumerate(keys, read))
+        if self.on_early_result and not count and (early := [key for key in keys if key not in self._early_keys]):
+            self._early_keys.update(early)
+            for parcel in patiently(self.map.get_all, early).values():
+                self.on_early_result(parcel)
         return list(patiently(self.map.page, after, count).entries.values()) if count else []
 
     def _refusal(self) -> BaseException | None:

@@ -27,7 +27,7 @@ _IDLE_SECONDS = 10.0
 _RESERVED_SHARE, _MOST_RESERVED_SECONDS = 1 / 8, 30.0
 _SECONDS_TO_CLAIM = 1.0
 #: For a request of a few megabytes, and for a write that has lost to delete its file.
-FIRST_PATIENCE_SECONDS, WRITES_GRACE_SECONDS = 1.0, 2.0
+FIRST_PATIENCE_SECONDS, WRITES_GRACE_SECONDS = 1.0, 60.0
 #: A stage's items are posted in pages, so that a worker need not fetch those of all the others.
 ITEMS_OF_A_PAGE = 32
 
@@ -82,7 +82,7 @@ def work(summons: Summons, seat: int, first_order: int) -> None:
         if shift.is_wanted():  # Otherwise the driver has deleted what a late worker was using.
             raise
     finally:
-        shift.transfers.close(WRITES_GRACE_SECONDS)
+        shift.transfers.close(max(0, min(WRITES_GRACE_SECONDS, worker.seconds_left())))
 
 
 class Shift:

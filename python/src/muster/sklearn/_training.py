@@ -218,7 +218,7 @@ class Training(ExitStack):
         self._parts = self._front.parts(binners, binning, with_out_of_bag)
         _log.debug("binned")
         self._harvest = harvest = Harvest(self._staff.shelf)
-        grown = self._with_progress(map(harvest.take, self._grown(binning) if recipe.seeds else ()))
+        grown = self._with_progress(map(harvest.take, self._watched(binning) if recipe.seeds else ()))
         self._forest = Forest(binning, harvest.parcels, mean, len(grown[0]().splits) if grown else 0)
         self.push(lambda kind, _error, _trace: harvest.save_from_clearing() if kind is None else None)
         convert = partial(_trees.from_bins, recipe, binning, features, mean)
@@ -277,10 +277,15 @@ class Training(ExitStack):
         further = further_entries(survey.sample._replace(weights=weights / survey.chances), recipe)
         return Binning(recipe, self._summary, edges, survey.sample.weights is not None, further), mean
 
+    def _watched(self, binning: Binning) -> Iterator[Parcel]:
+        if isinstance(staff := self._staff, Job):
+            staff.on_results, staff.on_early_result = self.progress.reach, self._harvest.foresee
+        yield from self._grown(binning)
+        if isinstance(staff, Job):
+            staff.on_early_result = None
+
     def _grown(self, binning: Binning) -> Iterator[Parcel]:
         """Both ways give the same trees."""
-        if isinstance(self._staff, Job):
-            self._staff.on_results = self.progress.reach
         if not self._fits(binning.row_bytes):
             from .._teams.leading import grow_in_teams
 
