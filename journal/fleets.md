@@ -20,7 +20,7 @@ One machine [counts](waves.md) each node's bytes, but its 48 nodes share their c
 | `mix`: p50; p99 | 69; 459 | 80; 609 | |
 | 16 KiB beside a delayed node; a thin link | About 540; up to 4,100, against 340 | | |
 
-The manual's lost zone and power cut are from this set too. Both releases ran on the same machines at once, one of them idle. Runs measured for only 4 to 6 s,
+The last table's lost zone and power cut are from this set too. Both releases ran on the same machines at once, one of them idle. Runs measured for only 4 to 6 s,
 and the floor's first run at 4 KiB (103 ms) came ten minutes before the series. During a round of 4 KiB, `st` was 0 to 58% by node, and programs used 3 to 12% of the cores.
 
 | Log of the busiest node, MB a round | 0.5.0 | 0.4.0 |
@@ -52,7 +52,7 @@ This second set ran 92feae4f, once for each figure. Its hosts withheld 3% of the
 
 ## The ratios on quieter hosts
 
-A third set ran 3d594107 with the rule that a small lag must last. Its hosts withheld 7%, and [the manual](../docs/scale.md) has its rounds. Times were about half
+A third set ran 3d594107 with the rule that a small lag must last. Its hosts withheld 7%, and [the last table](#the-figures-of-the-release) has its rounds. Times were about half
 the first set's or less, but the ratios to the floor stayed near: 1.75, 2.7 and 1.56. About one small round in twelve took 300 ms longer than the rest, which gives a worse p99 than 0.4.0's.
 Two of the floor's three runs also had such a round, so lost packets are a suspect. That was not traced.
 
@@ -75,3 +75,21 @@ A rehearsal on 110 nodes with 800 workers had taken 267 ms at 4 KiB, against the
 - Primaries changed about four times a second, since nodes stood aside 196 times in six minutes, for a median lag of 6 ms. A small lag must now last longer, which was not tried at this size.
 - Five nodes lost power, five seconds apart, and every answer was right. Four cost rounds of under 2 s, but the fifth cost one of 9.3 s. The simulator then showed a pull's
   timer being [paid twice](slow-nodes.md), which fits. Its fix was not tried at this size either.
+
+## The figures of the release
+
+The manual had these until 0.7.0. They are 0.5.0's, from the sets above, with 8 cores for each machine of the load. The targets are those of that release.
+
+| Milliseconds | Muster | Floor | Target |
+|---|---|---|---|
+| `levels`: 1,000 workers of 70 MiB | 1,800 | 1,190 on the slowest link | 1.5 times that: at the limit |
+| The same with one node dead and one delayed | 2,040 | | |
+| `levels`: 6,000 workers of 70 MiB | 9,800 | | |
+| `round`: 6,000 workers of 64 KiB | 294 (278-306) | 188 (181-226) | 1.25 times the floor: **missed** |
+| `round`: 60,000 workers of 4 KiB | 578 (405-1,341) | 216 (194-277) | 1.5 times the floor: **missed** |
+| The same with one node dead and one delayed | 764, against 380 otherwise | | |
+| `round` of 16 KiB, 5 s after a node is capped at 10 Mbit/s | 181, against 147 before | | 1.3 times: met |
+| `mix` at 300,000 calls a second: p50; p99 | 23; 77 | | 12; 35: **missed** |
+| Its worst wait when a zone loses power | 2,650, against 1,320 otherwise | | 700 more: **missed** |
+| A round during a power cut of all; the slowest after that | 14,100; 1,180 | | Three times the median afterwards: met |
+| `round` on 425 nodes of one core: 4 KiB; 64 KiB | 325 (317-412); 652 (583-672) | | |

@@ -33,7 +33,7 @@ Only the control and data lanes are counted, since other threads own the bulk la
 | 1% lost | 1.15, with 50 Mbit/s | 0.88 | 2.7 s |
 | 3% lost, in a cluster of three | not run | 1.02 | 2.9 s |
 
-The rule has not run on many machines, where it may meet losses in switches that are no node's fault.
+On [48 machines](rounds-on-many-machines.md#a-second-set) it found a lossy node in 2.3 s. It has not met losses in switches that are no node's fault.
 
 ## One round in twelve
 

@@ -77,3 +77,62 @@ The first set left these open. They need the same 48 nodes and 24 machines of lo
 2. Do nodes still stand aside by turns, and does a lossy node now get a place?
 3. Does a rolling upgrade keep every round under a second, now that a restarted node gives its place up at once?
 4. What do `levels`, rounds of 64 KiB and `mix` take in this release?
+
+The layout and the load were as before. Hosts withheld up to 8% of the time from 37 nodes, and 9 to 36% from the other eleven. The build was 1ed6fefe with the change for question 3. It took 123 core-hours.
+
+### Against 0.6.0
+
+| Median; p99, in ms, in the order of the turns | Warming | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| The floor, with its worst round for the p99 | | 118; 196 | 107; 195 | 103; 226 | | |
+| This release | 258; 610 | 221; 735 | 263; 636 | 201; 443 | 150; 348 | 174; 335 |
+| 0.6.0 | 295; 665 | 199; 625 | 188; 400 | 178; 405 | 176; 396 | 208; 602 |
+| 0.6.0's clients on this release's nodes | | 164; 386 | 172; 331 | | 155; 375 | 247; 462 |
+| This release's clients on 0.6.0's nodes | | 199; 436 | 253; 614 | | 188; 424 | 285; 802 |
+
+The first two runs of the last two rows came after turn 3. After three turns this release had been the slower in six pairs of six, counting the first set, and I took that for a real loss. **That was a wrong guess, or the loss is small.**
+In the twelve runs that followed, with both releases' clients, its nodes had a median of 168 ms and those of 0.6.0 203. One cluster's runs differ by up to 1.75 times, so runs of 14 s cannot show a tenth.
+
+A finer test had three suspects take turns of 3 s on one cluster, for two minutes. Each setting had about 120 rounds.
+
+| Setting | Median, ms | Mean |
+|---|---|---|
+| As released | 167 | 182 |
+| TCP's least timeout back at 200 ms | 174 | 180 |
+| No thread polls | 186 | 189 |
+| 0.6.0's entries and slices | 180 | 190 |
+| All of those | 157 | 179 |
+
+Undoing one change gained nothing. Undoing all gained 6% of the median and 2% of the mean, which is less than the other settings differ by. The rolling upgrade agrees: its rounds took 180 ms before the first node stopped, and 173 from then on.
+
+**B1 is given up, at 1.9 times the floor.** Its roofline is the floor itself, whose round is one trip of each worker and three hops between nodes. Muster's has two trips of each worker, since the floor makes no claim, and four commits in a row.
+Each waits for the slowest of many tunnels, while the nodes use about a quarter of their cores. [The profile](where-the-time-goes.md) has the phases, and [light rounds](light-rounds.md) the designs that were tried for that load on each node.
+
+### Standing aside
+
+| From a minute after the start, for 8.5 minutes of rounds | Times that a node stood aside |
+|---|---|
+| This release | 2 |
+| 0.6.0, on the same machines | 15 |
+
+So [the mend](bugs/weak-nodes-take-turns.md#that-was-not-enough) works on many machines. In three minutes of 64 KiB, `mix` and `levels`, places still changed hands seven times.
+
+| One run | Median round before | In the first 5 s: the worst | From 5 s on | It stood aside |
+|---|---|---|---|---|
+| 100 ms of delay, for 20 s | 289 | 789 | 202 | after 3.2 s |
+| 3% lost, for 22 s | 196 | 385 | 167 | after 2.3 s |
+
+Rounds took 177 ms after the faults, so the first 289 was the hosts' doing. Both faulty nodes had a place though weak machines had held both.
+
+### The rolling upgrade
+
+A restarted node has forgotten why it stood aside, and used to give its place up when it first judged itself, 10 s after its start. By then a rollout is at other nodes. It now does so as it starts, so that its primaries and clients return
+when any restarted node's do. The cost is that a node which is still slow has work for about 12 s after its restart, where it had it for 2.
+
+The upgrade took 313 s. No round failed or was wrong. The worst took 872 ms as any machine of the load saw it, and the next 766, 745 and 744 at the first. **So the target is met, in one run.**
+One holder was restarted in it, and gave up its place within 4 s of being stopped. The first set had only one round over a second in 1,587, so this run does not prove that the change is the reason.
+
+### Other loads
+
+Rounds of 64 KiB took 517, 520 and 395 ms, between runs of the floor of 274, 386 and 295. Five levels of 70 MiB had a median of 3.3 s. `mix` had a median of 29 ms, a p99 of 384 and a worst call of 1.5 s, after 12 s of warming.
+The last two are far above [0.5.0's](fleets.md#the-figures-of-the-release) 1.8 s and 77 ms. Those had quieter hosts and twice the cores for the load. Neither ran beside an earlier release here, so a loss is not ruled out.

@@ -40,11 +40,10 @@ The story still failed after that. The lossy node had inherited the holder's wor
 | A node loses 5% beside a mild holder | It had no place after 5 s | It displaces the holder |
 
 I first expected the story of spells to be calm from its start. It has seven changes in its first 48 s, before and after, since nobody waits yet when a first spell ends, or the spell looks like a mended fault.
-None of this has run on many machines.
+On [48 machines](../rounds-on-many-machines.md#a-second-set), nodes then stood aside twice where those of 0.6.0 did 15 times.
 
 | Not done | Why |
 |---|---|
 | More places | Two nodes of one group never stand aside together, and weak hosts would fill any number. The count is also part of a logged call's effect. |
-| Keeping a place through a restart | The upgrade's worst round began when a holder left 14 s after its own restart, as soon as it was warm. Keeping it was built, and took a story from four changes to none. But a node that stands aside fails `/ready`, so a rollout on Kubernetes could have waited for ever at a weak host. |
-| Giving the place up as the node starts, so that `safe-to-stop` waits for the hand-over | It is the next thing to try for that round. A node that is really slow would then have work for 12 s, where it now has it for about 2. |
+| Keeping a place through a restart | The upgrade's worst round began when a holder left 14 s after its own restart, as soon as it was warm. Keeping it was built, and took a story from four changes to none. But a node that stands aside fails `/ready`, so a rollout on Kubernetes could have waited for ever at a weak host. A node now [gives its place up as it starts](../rounds-on-many-machines.md#the-rolling-upgrade). |
 | A margin against bursts | Under overload, about three of 17 changes were displacements by a node that lagged by 40 ms or more for some seconds. Those remain. |
