@@ -12,6 +12,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.fault.Fault;
 import io.muster.simulation.fault.Nemesis;
 import io.muster.simulation.fault.OldFolders;
@@ -72,12 +73,19 @@ public final class SeededRun {
     /** And the changes of the count of replicas. */
     private static final long REPLICAS_SALT = 535L << 32;
 
+    /** And a machine that loses packets. */
+    private static final long LOSSES_SALT = 114L << 32;
+
+    /** A younger node does not judge whether it is slow. */
+    private static final long NODES_ARE_WARM = 10 * SECOND;
+
     private final World world;
     private final Dice dice;
     private final Dice leasesDice;
     private final Dice upgradeDice;
     private final Dice manyItemsDice;
     private final Dice replicasDice;
+    private final Dice lossesDice;
     private final boolean changesReplicas;
     private final boolean finishesUpgrade;
     private final boolean hasLeases;
@@ -110,6 +118,7 @@ public final class SeededRun {
         leasesDice = new Dice(seed + LEASES_SALT);
         hasLeases = leasesDice.chance(0.25) != otherWay;
         manyItemsDice = new Dice(seed + MANY_ITEMS_SALT);
+        lossesDice = new Dice(seed + LOSSES_SALT);
         setup = Setup.draw(dice);
         upgradeDice = new Dice(seed + UPGRADE_SALT);
         boolean beginsAtPreviousVersion = upgradeDice.chance(0.4) && backup == null;
@@ -182,6 +191,10 @@ public final class SeededRun {
 
     private void play(List<Fault> favoured) {
         long turmoil = dice.nextLong(3 * SECOND, 10 * SECOND);
+        if (lossesDice.chance(0.1) && backup == null) {
+            world.runFor(NODES_ARE_WARM);
+            loseSegmentsAtOneMachine();
+        }
         if (backup == null || restoresNamespace) {
             startWork(turmoil);
         }
@@ -203,6 +216,7 @@ public final class SeededRun {
         world.runFor(turmoil);
         world.note("nemesis", "stops");
         nemesis.stop();
+        cluster.network().resend(_ -> false);
         StatusAdvice advice = new StatusAdvice(cluster, nemesis);
         if (!world.pollUntil(() -> !nemesis.isSoleVoterHarmed(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
             world.count("cluster", "refused calls after its only voter's disk was harmed");
@@ -340,6 +354,14 @@ public final class SeededRun {
                             || Math.max(due, node.status().pressure().stateBytes()) + wantedBytes
                                     > stateBytes * setup.heapFactorOf(machine));
         });
+    }
+
+    /** It takes seconds to notice, so it begins before the other faults, and lasts as long as they do. */
+    private void loseSegmentsAtOneMachine() {
+        var links = SimulatedNetwork.around(lossesDice.pick(cluster.members()));
+        double share = lossesDice.nextDouble(0.02, 0.1);
+        cluster.network().resend(packet -> links.test(packet) && lossesDice.chance(share));
+        world.count("network", "one machine loses segments");
     }
 
     private void startWork(long turmoil) {
