@@ -128,3 +128,17 @@ Reading the code found two costs that grew too fast. Each worker wrote its list 
 ## Cases
 
 `forests/restart-with-storage-redoes-everything` counts on a restarted run's results without `reuse=True`. `test_a_restart_with_storage_redoes_nothing` replaces it.
+
+## A forest's 6,000 calls
+
+On [many machines](the-night-on-many-machines.md), samples of the driver's stack gave about 12 s to submitting 6,000 calls. Those samples were not kept. Three processes played 6,000 waiting workers on four busy cores, and each figure is one run.
+
+| | s |
+|---|---|
+| Submitting in a loop; until all were taken | 0.51; 0.58 |
+| Submitting on four threads, as the forest did; until all were taken | 0.89; 0.96 |
+| The same two beside a thread that computes in Python | 1.2 and 1.3 |
+| Cancelling them on four threads, as the forest did at its end | 3.1-3.7 in four runs |
+
+So submitting cannot have been the 12 s, and its threads only cost time, since `submit` makes no round trip. But the forest cancelled every call when it ended, in case some had not begun. Each `cancel` is a commit, even for a call that a worker has.
+At 8 ms for a commit over that network, four threads need 12 s. That is the likely cause, and it was not shown on those machines. The forest now cancels from the last call back, and stops at calls that have begun.

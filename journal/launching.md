@@ -80,3 +80,15 @@ Nothing was changed. Loops that load without Numba would gain the most.
 `test_the_recipe_for_lithops_names_every_parameter_as_its_releases_before_3_9_demand` replaces it, with the check that Lithops's source makes.
 
 `test_launches_that_are_all_late_do_not_fail_a_run` started each worker only once its launch had been given up, which a fleet now seldom does. Its namesake in `test_fleet_pace.py` has every worker come after 31 s, for an hour.
+
+## Short lives on starved cores
+
+`test_short_lives_kills_a_dead_node_and_a_new_driver_change_no_bit` once ran out of time at a load of 140. Its workers live for 8 s. Its fit was run once on two cores that other tests left nearly free, and once beside eight busy loops on them, both without the kills.
+
+| | The fit, s | Lives of three workers | From a later launch to its first step, s | From then to its last step, s |
+|---|---|---|---|---|
+| Without the loops | 12.6 | 2 | 1.9-2.2 | |
+| With them | 43.6 | 5 | 4.3-7.0 | 2.5-3.8 in a whole life |
+
+Nothing stalled: each life made progress, and its successor was launched within 0.2 s. A life begins with the 0.9 s of CPU that is [listed above](#local-workers), and at a fifth of a core that is over half of it.
+So the time grows faster than the load. Only a cheaper start would change that, and with lives of minutes it does not matter. Nothing was changed.
