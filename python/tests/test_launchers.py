@@ -146,6 +146,23 @@ def test_helpers_invoke_a_large_fleet_pass_refusals_on_and_then_end(name, aws, m
     assert by_driver[-1] == "Event"
 
 
+def test_a_flood_of_launches_goes_to_helpers_several_at_a_time(name, aws, monkeypatch):
+    def start(event, request, count):
+        counts.append(count)
+        plain(event, request, count)
+
+    monkeypatch.setattr(_aws_lambda, "own_cores", lambda: 2)
+    monkeypatch.setattr(_aws_lambda, "_LAUNCHES_FOR_EACH_HELPER", 1)
+    launcher, counts = muster.launch.aws_lambda("muster-worker"), []
+    plain, launcher.start, launcher.most_at_once = launcher.start, start, 1
+    aws.to_throttle += ["Rate exceeded"]
+    with muster.Run(name, 3, launch=launcher) as night:
+        night.executor._unfinished = lambda plain=night.executor._unfinished: plain() and 3  # All in one wave.
+        assert len(list(night.executor.map(meet(3), range(3)))) == 3
+    assert counts[0] == 3
+    assert len({event["ticket"] for event in aws.events}) == len(aws.events) == 3
+
+
 def test_lambda_names_a_missing_function(name, aws):
     assert "Function not found: other" in failure_of(name, muster.launch.aws_lambda("other"))
 

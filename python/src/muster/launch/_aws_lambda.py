@@ -13,7 +13,9 @@ from ._lambda_helpers import Helpers
 
 #: A helper's start takes about as much CPU as this many invocations.
 _LAUNCHES_FOR_EACH_HELPER = 500
-_MOST_HELPERS = 8
+_MOST_HELPERS = 12
+#: Handing each to a helper by itself would fill the driver's core. A refusal has the fleet ask for all of them again.
+_IN_REQUEST_TO_HELPER = 4
 #: Lambda keeps an event that meets one of these in its queue.
 _PASSING = {"EC2ThrottledException", "ServiceException", "TooManyRequestsException"}
 
@@ -46,13 +48,17 @@ class _Lambda(Launcher):
 
     def expect(self, launches: int) -> None:
         count = min(launches // _LAUNCHES_FOR_EACH_HELPER, own_cores(), _MOST_HELPERS)
-        if self._helpers is not None and count > 1:
-            self._helpers.summon(count)
+        if self._helpers is not None:
+            if count > 1:
+                self._helpers.summon(count)
+            is_flood = self._helpers.are_alive() and launches > self.most_at_once
+            self.most_in_request = _IN_REQUEST_TO_HELPER if is_flood else 1
 
     def start(self, event: Event, request: str, count: int) -> None:
-        event = with_ticket(event, request, 0)
-        if not (self._helpers is not None and self._helpers.invoke(event)):
-            invoke(self._client, self._function, "Event", event)
+        events = [with_ticket(event, request, index) for index in range(count)]
+        if not (self._helpers is not None and self._helpers.invoke(events)):
+            for each in events:
+                invoke(self._client, self._function, "Event", each)
 
     def failures(self, event: Event, fleet: str, tickets: Collection[str]) -> dict[str, Cause]:
         """Lambda tells only a caller that waits why its function fails. A worker with no time joins and leaves."""

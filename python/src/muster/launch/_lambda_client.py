@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import json
+import resource
 from typing import Any
 
 from .._fleet import Event
 
-CONNECTIONS = 128
+#: Each takes a descriptor for its socket and one for its line to a helper. macOS allows a process 256 by default.
+CONNECTIONS = 64 if 0 <= resource.getrlimit(resource.RLIMIT_NOFILE)[0] < 1024 else 256
 
 
 def new_session() -> Any:

@@ -23,7 +23,7 @@ _PROGRAM = f"import sys; sys.path[:] = filter(None, sys.path); from {__name__} i
 
 
 class Helpers:
-    """Each line leads to one thread of a helper, and carries one invocation at a time."""
+    """Each line leads to one thread of a helper, and carries one request at a time."""
 
     def __init__(self, function: str, session: Any, client: Any) -> None:
         self._function, self._session, self._client = function, session, client
@@ -45,14 +45,17 @@ class Helpers:
                 ending.callback(lambda: self._idle_lines.get().close())
             threading.Thread(target=_end_later, args=[ending.pop_all()], name="muster-launch", daemon=True).start()
 
-    def invoke(self, event: Event) -> bool:
-        """Says whether a helper has made it, and raises if Lambda has refused it."""
+    def are_alive(self) -> bool:
+        return self._alive.locked()
+
+    def invoke(self, events: list[Event]) -> bool:
+        """Says whether a helper has made them, and raises at the first that Lambda refuses."""
         try:
             line = self._idle_lines.get_nowait()
         except Empty:
             return False
         try:
-            line.send(event)
+            line.send(events)
             refusal = line.recv()
         except (EOFError, OSError):
             return False
@@ -88,11 +91,13 @@ def serve() -> None:
     function, settings = lines[0].recv()
     client = new_client(new_session(), **settings)
 
-    def refusal_of(event: Event) -> str | None:
+    def refusal_of(events: list[Event]) -> str | None:
         try:
-            return invoke(client, function, "Event", event)
+            for event in events:
+                invoke(client, function, "Event", event)
         except Exception as error:
             return repr(error)
+        return None
 
     def serve_line(line: Connection) -> None:
         with suppress(EOFError, OSError):
