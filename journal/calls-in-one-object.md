@@ -110,6 +110,35 @@ So the two commits are 70% of it, and alone take about as long as Ray's best who
 The driver's `collect` is a third logged call, beside the worker's. The commit "Send the request for a lone call's outcome together with the call" sent it in one write with the `put`, and both tables were taken with that.
 In six alternate pairs it gave 2.6 to 3.7 ms against 2.6 to 3.7, with means of 3.15 and 3.18, so it was reverted. A connection straight to the group's primary would save up to four hops, and was not tried.
 
+### One call at a time stays slower than Ray's
+
+The target is given up. The last sitting is in [the manual](../docs/runs.md#speed). Muster lost all nine pairs, by 3% at best and 30% in the median. With eight workers it took twice Ray's time. Those runs were the first on their nodes, whose code
+was probably not yet compiled. Empty calls were at least 2.4 times Ray's in every pair.
+
+To see what is left once that is taken out, one process held many runs open on warm nodes, and took turns between them and Ray in blocks of 150 calls. These are medians of six blocks in ms, from three runs. The host withheld much CPU in the first, and some in the second.
+
+| | Runs |
+|---|---|
+| Ray, 8 workers | 3.20, 3.01, 2.90 |
+| 8 workers | 3.75, 3.09, 3.01 |
+| 64 workers | 3.50, 3.07, 2.87 |
+| One worker, whose caches stay warm | 4.70, 3.44, 3.02 |
+| Driver and one worker both on the fastest node, two runs each | 3.06 and 2.96, 2.60 and 2.86, 2.70 and 2.76 |
+| The same on either other node | 3.43-3.66, 3.06-3.15, 3.00-3.26 |
+| One logged call on the run's object from Python, on the fastest node | 0.98-1.00, 0.89-1.02, 0.98-0.99 |
+| The same on either other node | 1.10-1.23, 1.06-1.17, 1.05-1.14 |
+
+**The roofline** is two commits. From Java one takes 0.55 ms, so no client could do better than 1.1. From Python one takes 1.0 to 1.1, so this client's floor is 2.1, and the executor adds 0.9.
+A profile of the worker showed about 500 calls of functions for each of its calls, about half of whose time is the client's engine and sockets. No part of the executor's half stands out: unpickling the function is the largest, at a fifth of it.
+
+| Design | Gain | Verdict |
+|---|---|---|
+| Give a call to the worker that finished last | None: one worker is no faster than 64. | Not built. |
+| Send `collect` together with the `put` | None, as above. | Reverted. |
+| Let the caller collect, with no other thread | About 0.05 ms, by the profile. | Not built. |
+| Connect to the primary of the run's group | About 0.3 ms, if the fastest node was that. It would be just ahead of Ray on warm nodes. | Not built. It needs all workers on one node, whose link would then carry all of a forest's data, and whose death would cut every connection. The driver alone would gain half. |
+| Hand the call to a worker before it is committed, as Ray does | Up to one commit. | Not built. A cancelled call could then have run. |
+
 ### 6,000 workers
 
 Six processes played 6,000 workers, with seats, renewals, a `look` each second and calls of 3 to 7 s. The driver and three nodes were real, and the machine was busy. This is one run.

@@ -31,6 +31,26 @@ On a quiet machine with 20 cores for the driver, against a stand-in that answers
 That misses the 2 s. Half a second is the helpers' start. On a busy machine eight took 3.1 and 3.5 s, twelve 2.7 and 3.3, and sixteen 3.0, since the driver's own threads then fill a core.
 The first version started the helpers on a thread of their own. The driver's own invocations took the GIL from that thread, and 6,000 took 5 s.
 
+More helpers or connections did not close that gap, because the driver's own core was full: each launch woke one of its threads twice, and went through a pipe by itself.
+So in a flood a request to a helper now holds four launches, which it makes in turn. These are seconds for 6,000 on the quiet machine, in three runs each:
+
+| Connections | Helpers | Launches in a request | First sitting | Last sitting |
+|---|---|---|---|---|
+| 128 | 8 | 1 | 2.11-2.26 | 2.22-2.61 |
+| 256 | 8 | 1 | 2.06-2.28 | |
+| 256 | 12 | 1 | 2.06-2.53 | |
+| 256 | 16 | 1 | 2.38-2.93 | |
+| 384 | 12 | 1 | 2.73-3.44 | |
+| 512 | 16 | 1 | 2.67-3.31 | |
+| 128 | 8 | 8 | | 2.19-2.42 |
+| **256** | **12** | **4** | | **1.76-1.82** |
+| 256 | 16 | 4 | | 1.71-1.86 |
+
+Neither change is enough by itself. The last three rows had that size for every request. As built, a request holds one launch again once no more than 256 are lacking or a throttle has narrowed the waves, and that form was not timed on the quiet machine.
+The price is that a refusal has the fleet ask for a whole request again, so up to three needless workers come, find no place and leave.
+
+Starting the helpers when the run opens gained nothing: 2.20 and 2.38 s, and 2.72 while the host withheld CPU. Nor did turning off the helpers' collector or botocore's check of parameters, at 1.1 to 1.3 ms for a request either way.
+
 With 6,000 launches awaited the driver uses 0.02 to 0.03 cores. It lists the tickets only when the count of arrivals has moved.
 
 ## Late or lost
@@ -46,6 +66,9 @@ Where the queue can be seen, as on Slurm and Kubernetes, nothing is guessed. Els
 
 The price is that a user's function whose workers silently never start now fails the run after a day, not four minutes. Warnings begin at 30 s, and a function that returns its process or future fails in seconds.
 Lambda hides the failure of an asynchronous invocation, so while nobody comes the launcher makes a synchronous one, of a worker that has no time to work.
+
+**A killed worker is replaced only when its place's lease has lapsed,** which an independent test timed at 7.4 to 8.0 s. A place is a semaphore's permit, and those get [no quick notice of a death](wills.md#permits-are-left-alone).
+Its call goes to any free worker at once. Places that are a queue's items would come back quickly, and were not tried.
 
 ## Throttling
 
