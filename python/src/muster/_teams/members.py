@@ -115,15 +115,14 @@ class _Member:
 
     def _await_lanes(self) -> None:
         """An idle one ends with its wait. Once the forest is over, others have done any move or pack that it has."""
-        if self._is_over:
+        if self._is_over:  # A chore that is cut short may have written after the driver's clearing.
+            self._has_left_chores = any(lane.busy.locked() for lane in self._lanes)
             self._board.shelf.close(max(0, min(_WRITES_GRACE_SECONDS, worker.seconds_left())))
         end = time.monotonic() + _LANES_GRACE_SECONDS
         for lane in self._lanes:
             limit = 0 if lane.kind in (MOVE, PACK) else max(0, end - time.monotonic())
             if lane.busy.acquire(timeout=limit if self._is_over else -1):
                 lane.busy.release()
-            else:
-                self._has_left_chores = True
 
     def _hand_over_if_stuck(self) -> None:
         """Its leases are renewed as long as it lives, so nobody else could tell."""
