@@ -315,7 +315,7 @@ def test_tops_grow_while_earlier_trees_rows_move_and_few_trees_move_at_once(run,
 
 def test_an_idle_worker_takes_on_the_share_of_one_that_is_far_behind(run, lake, expected, monkeypatch, tmp_path):
     lay_out(monkeypatch, layout_of(2, places=2, at_once=3))
-    monkeypatch.setattr(Layout, "transfers", 1)
+    monkeypatch.setattr(Plan, "transfers", 1)
     monkeypatch.setattr(members, "_STUCK_IN_CHORE_SECONDS", 10**6)
     monkeypatch.setattr(captains, "_MOVES_WORTH_A_LOAD", 2)
     monkeypatch.setattr(captains, "_LEAST_PATIENCE_SECONDS", 10**6)

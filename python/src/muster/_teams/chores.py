@@ -31,7 +31,7 @@ class Chores:
         self._shift, self._board, self._plan = shift, board, plan
         self.shares = Shares(partial(plan.load, board.shelf))
         self._place = subtrees.Workplace(board.shelf, shift.desk.memory, shift.summons.place.folder is None)
-        self._moving = threading.Semaphore(plan.layout.transfers)
+        self._moving = threading.Semaphore(plan.transfers)
 
     def do(self, item: list[Any]) -> None:
         step, party, start = Step(*item[:-2]), item[-2], time.monotonic()

@@ -104,7 +104,7 @@ class _Member:
             self._start(Lane(COUNT), board.chores(COUNT, self.place), self._do)
         for kind, queue in (MOVE, self._moves), (PACK, board.packs):
             self._start(first := Lane(kind), queue, self._do)
-            if self._plan.layout.transfers > 1:
+            if self._plan.transfers > 1:
                 self._start_beside(first, queue)
         for queue, lead, permits in (
             (board.unbegun, lead_tops, board.topping),

@@ -51,11 +51,6 @@ class Layout(NamedTuple):
     #: The most rows that a worker fetches and grows at once.
     pack_rows: int
 
-    @property
-    def transfers(self) -> int:
-        """How many moves a worker has memory for at once, and how many packs."""
-        return 2 if self.shares == self.places else 1
-
     @staticmethod
     def of(binning: Binning, row_count: int, workers: int, memory: int) -> Layout:
         trees, record = len(binning.recipe.seeds), record_of(binning).itemsize
@@ -95,6 +90,12 @@ class Plan(NamedTuple):
     @property
     def row_count(self) -> int:
         return self.parts.row_count
+
+    @property
+    def transfers(self) -> int:
+        """How many moves a worker has memory for at once, and how many packs. Two need a single, small share."""
+        layout = self.layout
+        return 2 if layout.shares == layout.places and self.row_count <= layout.shares * layout.pack_rows else 1
 
     @property
     def piece_bytes(self) -> int:
