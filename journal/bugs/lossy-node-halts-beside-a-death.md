@@ -11,4 +11,4 @@ Those tell for several periods after a neighbour has gone. The simulator's rando
 
 **Cost.** None.
 
-**Tests.** `OwnScoreTest.lostSegmentsCountWithTooFewTestimoniesToShowALag`. One seed in ten now has warm nodes and a lossy machine. With the bug put back, 16 of at most 250 such seeds failed by it. The seeds that once failed draw no such machine, and so tell the stories that they did.
+**Tests.** `OwnScoreTest.lostSegmentsCountWithTooFewTestimoniesToShowALag`. One seed in ten now has warm nodes and a lossy machine. All of 265 such seeds passed, and with the bug put back at least 16 of them failed by it. The seeds that once failed draw no such machine, and so tell the stories that they did.
