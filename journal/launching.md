@@ -47,7 +47,7 @@ So in a flood a request to a helper now holds four launches, which it makes in t
 | 256 | 16 | 4 | | 1.71-1.86 |
 
 Neither change is enough by itself. The last three rows had that size for every request. As built, a request holds one launch again once no more than 256 are lacking or a throttle has narrowed the waves, and that form was not timed on the quiet machine.
-The price is that a refusal has the fleet ask for a whole request again, so up to three needless workers come, find no place and leave.
+The price is that a refusal has the fleet ask for a whole request again, so up to three needless workers come, find no place and leave. A stand-in that took only 700 a second accepted 3,322 launches for a fleet of 3,000, in one run.
 
 Starting the helpers when the run opens gained nothing: 2.20 and 2.38 s, and 2.72 while the host withheld CPU. Nor did turning off the helpers' collector or botocore's check of parameters, at 1.1 to 1.3 ms for a request either way.
 
