@@ -19,7 +19,7 @@ from drawn_forests import counted, drawn_forest, nodes_of, on_threads, with_code
 
 import muster
 import muster.worker
-from muster._forest import retries, shelf, table, transfers
+from muster._forest import front, retries, shelf, table, transfers
 from muster._objects import Allreduce, Queue
 from muster._run import storage
 from muster._teams import captains, chores, members, subtrees, tops
@@ -198,6 +198,16 @@ def test_moved_rows_take_fewer_bytes_and_may_be_unlike_the_sample(monkeypatch, f
         decoded = coder.decode(numpy.frombuffer(bytes(coded[start:]), numpy.uint8), 3000)
         assert (numpy.column_stack([decoded.bins, decoded.lots.copies]) == records[:, : features + 1]).all()
     assert starts[1] / 3000 < 5 + size / 5
+
+
+def test_a_driver_whose_parts_are_cut_elsewhere_makes_the_same_codes(monkeypatch):
+    X = numpy.random.default_rng(0).exponential(size=(40_000, 6)).round(1)
+    lay_out(monkeypatch, layout_of(2))
+    codes = counted(monkeypatch, subtrees, "move", lambda _place, plan, *_: plan.coder._lengths.tobytes())
+    for parts_to_memory in 1 << 15, 1 << 17:
+        monkeypatch.setattr(front, "_PARTS_TO_MEMORY", parts_to_memory)
+        RandomForestClassifier(1, growth="levels", random_state=0).fit(X, X[:, 0] > X[:, 1])
+    assert list(codes.values()) == [4]
 
 
 def test_a_link_is_the_limit_while_it_is_hardly_ever_idle(monkeypatch):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from .._forest.binning import Binned, Binning
 from .._forest.front import Catalogue, Part
+from .._forest.rows import even_slices
 from .._forest.shelf import Shelf
 from .._run.threads import map_on_threads
 from .records import Coder, by_column, record_of
@@ -32,8 +33,8 @@ _FEWEST_WAVES = 4
 _TOPPING_OF_A_HOLDER, _MOVING_OF_A_HOLDER = 6, 8
 #: Moved rows are written in pieces, so that a late request holds up little. Each takes memory meanwhile.
 _PIECES_TO_PACK, _LEAST_PIECE_BYTES, _MOST_PIECE_BYTES = 8, 2 << 20, 16 << 20
-#: For the codes of moved rows: so many rows of each of so many parts.
-_SAMPLED_ROWS, _SAMPLED_PARTS = 4096, 8
+#: For the codes of moved rows: so many rows of each of so many slices of the table.
+_SAMPLED_ROWS, _SAMPLED_SLICES = 4096, 8
 
 
 class Layout(NamedTuple):
@@ -77,15 +78,16 @@ class Plan(NamedTuple):
 
     @staticmethod
     def of(layout: Layout, binning: Binning, parts: Sequence[Part], shelf: Shelf) -> Plan:
-        """Every driver makes the same codes, so it can use the rows that moved under an earlier one."""
+        """Every driver makes the same codes, wherever its parts are cut, so it can use the rows that have moved."""
+        catalogue = Catalogue.of(shelf, parts)
 
-        def sample(part: Part) -> Binned:
-            binned: Binned = shelf.get(part.binned)
-            return binned.part(slice(None, None, math.ceil(part.row_count / _SAMPLED_ROWS)))
+        def sample(rows: slice) -> Binned:
+            first_ones = slice(rows.start, min(rows.stop, rows.start + _SAMPLED_ROWS))
+            return Binned.together(list(catalogue.rows_between(shelf, first_ones)))
 
-        some = parts[:: math.ceil(len(parts) / _SAMPLED_PARTS)]
-        coder = Coder(binning, map_on_threads("muster-forest", len(some), sample, some))
-        return Plan(layout, binning, Catalogue.of(shelf, parts), coder)
+        slices = even_slices(catalogue.row_count, min(_SAMPLED_SLICES, catalogue.row_count))
+        coder = Coder(binning, map_on_threads("muster-forest", len(slices), sample, slices))
+        return Plan(layout, binning, catalogue, coder)
 
     @property
     def row_count(self) -> int:
