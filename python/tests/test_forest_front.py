@@ -440,3 +440,16 @@ print(before > 0, signatures() - before, needs)
 
 def test_an_images_build_compiles_every_loop_that_a_worker_needs():
     assert output_of(python("-c", LOOPS)) == "True 0 set()\n"
+
+
+def test_a_stage_out_of_bag_is_named_by_where_its_slices_are_cut(lake, monkeypatch):
+    """The same rows in files of other sizes have other cuts, and a later driver must not join its slices to those."""
+    calls, score = [], out_of_bag.score_in_parts
+    monkeypatch.setattr(_training, "score_in_parts", lambda *all: calls.append(all) or score(*all))
+    fitted(lake)
+    (_, key, forest, parts, origin), here = calls[0], staff.Here(len(calls[0][3]))
+    names = counted(monkeypatch, here, "parcels", lambda stage: stage.name)
+    moved = [parts[0], parts[1]._replace(first_row=parts[1].first_row + 1), *parts[2:]]
+    for own in parts, moved, parts:
+        score(here, key, forest, own, origin)
+    assert list(names.values()) == [2, 1]

@@ -2,6 +2,7 @@
 
 import threading
 from collections import defaultdict
+from contextlib import suppress
 
 import pytest
 from drawn_forests import counted, on_threads
@@ -106,3 +107,20 @@ def test_a_worker_fetches_only_the_page_with_its_item(run, monkeypatch):
     with on_threads() as night:
         read_and_merge(night, 70)
     assert pages == [range(32), range(32, 64), range(64, 70)]
+
+
+def test_a_later_driver_that_skips_a_stage_takes_no_group_of_its_census_for_a_bundle(run):
+    """A tiny table is one bundle, however many tasks have read it."""
+
+    def read_and_tally(job, census):
+        assert len(list(job.results(stage(census, 5)))) == 5
+        assert job.merged(stage("tally", 1), joined) == [0]
+
+    with on_threads() as night:
+        with suppress(ConnectionResetError), Job(night, "holders") as job:
+            read_and_tally(job, "first census")
+            raise ConnectionResetError("the store is away")
+        with Job(night, "holders") as job:
+            read_and_tally(job, "second census")
+            assert job.merged(stage("survey", 1), joined) == [0]
+    assert len(steps.takers("tally", 0)) == 1

@@ -70,7 +70,7 @@ class Job(Staff):
         #: By seat: its call, and the size of the job's map by then, which grows with the work done.
         self._calls: dict[int, tuple[Future[None], int]] = {}
         self._unfinished: Sequence[Order] = ()
-        #: How many bundles the last stage over them had.
+        #: How many bundles the last stage over them had, of those that it gave to its workers.
         self._bundles = 0
         #: Is told how many of a stage's results are there, also those behind one that is lacking.
         self.on_results: Callable[[int], object] = bool
@@ -140,9 +140,9 @@ class Job(Staff):
         results, seats = results_after_merging(count) if stage.merge else count, max(count, stage.seats)
         # A holder's own attempt is outside the set, so a task there is its duplicate.
         order = Order(stage.name, results, seats, do_as_holder, not has_holders, stage.then, count, has_holders)
-        levels, self._bundles = levels_of(order), count
         if not (self.is_inherited and self._has_all_results(order)):
-            self._begin(order, stage, levels)
+            self._bundles = count
+            self._begin(order, stage, levels_of(order))
         start = called_at = time.monotonic()
 
         def look(read: int) -> None:

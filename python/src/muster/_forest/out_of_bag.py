@@ -175,10 +175,11 @@ def score_in_parts(
     descents = rows / count * (1 - forest.binning.recipe.drawn_share + _DESCENTS_OF_A_DRAW)
     tasks_of_a_tree = max(descents / _MOST_DESCENTS, tree_bytes / _MOST_TREE_BYTES)
     stages = max(1, math.ceil(len(forest.trees) * min(1, tasks_of_a_tree)))
+    cuts = hashlib.sha256(repr([group[0].first_row for group in groups]).encode()).hexdigest()[:16]
     found: list[Any] = [None] * count
     for number, trees in enumerate(even_slices(len(forest.trees), stages), 1):
         terms = forest._replace(trees=forest.trees[trees]), origin if number == stages else None
-        name = f"out-of-bag-{key}-{len(parts)}-{count}-{number}-of-{stages}"
+        name = f"out-of-bag-{key}-{cuts}-{number}-of-{stages}"
         earlier, found = (
             found,
             list(staff.results(Stage(name, _score, terms, list(zip(groups, found)), duplicates=True))),
