@@ -68,6 +68,12 @@ So workers make a few more calls than before, and more if a stage lasts long eno
 A worker's 0.15 s of finding bins takes 10 ns a cell. Searching for four rows at once took 7.4 to 8.6 ns, which is 1% of that fit, and one step for all rows at a time 10.6 to 11.3. Neither was kept.
 A local file costs 1.6 ms beyond its rows, most of it in PyArrow, which is 7% of a fit from 200 files on three workers.
 
+## Found by testers
+
+- A later driver that skipped a stage told workers that they held a tiny table's one bundle, when they held the numbers of the census's groups. It failed, and so did every later one. Only a stage that is given now counts.
+- A write that had lost could land after its worker's two seconds of grace, and its file stayed. Workers and the driver now wait for up to a minute.
+- On 512 real workers the trees were done 7 s before the driver had them, since it fetched four at a time and in their order. It now fetches twelve at a time, as they are reported.
+
 ## Still open
 
 A table that the workers cannot hold is still read three times. The survey needs each row's place and the whole table's counts, so it cannot join the census without changing every model.
