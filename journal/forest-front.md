@@ -76,4 +76,8 @@ A local file costs 1.6 ms beyond its rows, most of it in PyArrow, which is 7% of
 
 ## Still open
 
+**The front is shorter on many machines, but still grows with the workers.** In [one run each](the-night-on-many-machines.md), it took 12 s for the numbers on 512 workers, where it had taken 20. For the night's table it took 33 s
+on 1,000, from 51, and 69 s on 6,000, from 114. Those runs also had more storage servers. On 6,000 the mean worker waited 27 s in the backstop's sets, 15 for the driver and 16 for reads from storage.
+Those reads are probably the terms: each worker's bytes no longer grow, but all ask for the same object at once. Sending terms through the nodes has not been tried.
+
 A table that the workers cannot hold is still read three times. The survey needs each row's place and the whole table's counts, so it cannot join the census without changing every model.
