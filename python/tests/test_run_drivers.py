@@ -933,6 +933,9 @@ def turn(release):
     time.sleep(0.02)
     os.symlink(release, "next")
     os.replace("next", "current")
+def swap(folder, other):
+    os.rename(folder, "gone")
+    os.rename(other, folder)
 exec(sys.argv[2])
 import muster
 with muster.Run(sys.argv[1], workers=1) as run:
@@ -950,6 +953,8 @@ PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.module
         (PLAIN, "import muster; load('pricing', path); edit(20)", "ImportError"),
         (PLAIN, "import muster, pricing; time.sleep(0.02); path.touch()", "1"),
         (PLAIN, "turn('old'); sys.path.insert(0, 'current'); import pricing; turn('.')", "ImportError"),
+        (PLAIN, "sys.path.insert(0, 'live'); import pricing, muster; swap('live', 'old')", "ImportError"),
+        (PLAIN, "sys.path.insert(0, 'live'); import pricing, muster", "1"),
         (REPLACED, "import muster, pricing; edit(20)", "ImportError"),
         (REPLACED, "import muster; load('pricing', path); edit(20)", "ImportError"),
         (REPLACED, "import pricing; edit(20)", "ImportError"),
@@ -958,8 +963,9 @@ PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.module
 )
 def test_no_edit_is_missed_before_the_program_names_run(name, tmp_path, monkeypatch, source, steps, outcome):
     (tmp_path / "pricing.py").write_text(source)
-    (tmp_path / "old").mkdir()
-    (tmp_path / "old/pricing.py").write_text("PRICE = 300")
+    for folder, text in ("old", "PRICE = 300"), ("live", source):
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "pricing.py").write_text(text)
     monkeypatch.chdir(tmp_path)
     assert output_of(python("-B", "-c", BEFORE_RUN_IS_NAMED, name, steps)).strip() == outcome
 

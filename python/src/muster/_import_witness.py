@@ -147,3 +147,7 @@ SourceFileLoader.create_module = _create_module  # type: ignore[method-assign, a
 os.register_at_fork(after_in_child=_witness._searches.clear)
 for _name in "muster", "muster._typing", __name__:  # They have only just been read.
     _note(sys.modules[_name].__spec__)
+#: By path, the digests that earlier modules' files had by now. A folder that is renamed later leaves no time on them.
+found_on_arrival = {
+    spec.origin: digest_on_disk(spec) for spec in map(spec_of, list(sys.modules.values())) if spec and _is_own(spec)
+}

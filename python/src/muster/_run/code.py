@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 from .._import_witness import (
     digest_on_disk,
     digest_when_loaded,
+    found_on_arrival,
     installation_of,
     is_standard,
     loads_of,
@@ -236,7 +237,10 @@ def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | No
         changed_at = os.stat(str(spec.origin)).st_ctime
         if installation_of(spec):
             digest = _UNKNOWN if changed_at > imported_since else digest
-        elif max([changed_at, *_times_of_links_to(spec)]) > earliest_import_of(spec.name):
+        elif (
+            max([changed_at, *_times_of_links_to(spec)]) > earliest_import_of(spec.name)
+            or found_on_arrival.get(spec.origin, digest) != digest
+        ):
             digest = _DOUBTFUL + _PROCESS
     _seen[spec.name] = spec, digest
     return digest
