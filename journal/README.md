@@ -53,6 +53,7 @@ bug whose cause teaches something, and an index by cause.
 - [Beginning a task while the last is committed](running-ahead.md)
 - [Repairing a failed set](repairing-sets.md)
 - [Python's `Run` and its executor](runs.md)
+- [Who pays for knowing the driver's code](witnessing-loads.md)
 - [When a restarted run reuses results](reusing-results.md)
 - [Forests with scikit-learn's interface](forests.md)
 - [Where a forest's workers wait](forest-waits.md)
@@ -72,6 +73,7 @@ bug whose cause teaches something, and an index by cause.
 - [Forests on many machines](forests-on-many-machines.md)
 - [Weights, telling categories, extra trees and warm starts](forest-batches-and-extra-trees.md)
 - [Chores in queues, in place of teams in step](forest-chores.md)
+- [The front of a fit on many workers](forest-front.md)
 - [After the fit: predicting, scoring files and saving](serving-forests.md)
 - [The night on many machines](the-night-on-many-machines.md)
 
@@ -94,6 +96,7 @@ bug whose cause teaches something, and an index by cause.
 - [Light rounds](light-rounds.md)
 - [Rounds on many machines](rounds-on-many-machines.md)
 - [What the slowest rounds wait for](slowest-rounds.md)
+- [Rounds and small calls at the release of 0.7.0](rounds-at-the-release.md)
 
 ## Large values
 
@@ -213,6 +216,7 @@ bug whose cause teaches something, and an index by cause.
 - [Checking wills, teams, many items and tenants](checking-wills-and-tenants.md)
 - [An independent check of five replicas, and of runs' records](checking-five-replicas.md)
 - [An independent check of fitted models, warm starts and chores](checking-models-and-chores.md)
+- [The outside cases on 0.7.0](cases-of-0.7.0.md)
 
 ## The code and the manual
 

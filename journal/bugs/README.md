@@ -184,6 +184,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [Java: a client that only received lost its place in line](listening-client-loses-its-place.md)
 - [A live worker's next task lapsed while its last one was written](live-worker-loses-next-task.md)
 - [A mended node stayed aside for as long as it paused now and then](lone-pauses-keep-a-node-aside.md)
+- [A lossy node halted when another died](lossy-node-halts-beside-a-death.md)
 - [A Python call that held the GIL lost its leases and its task](long-compiled-call-fails-as-ten-deaths.md)
 - [A node whose links passed only heartbeats kept its primaries and clients](lost-large-packets-stall-groups.md)
 - [A zone that heard the others but could not send kept its clients](mute-zone-keeps-its-clients.md)
