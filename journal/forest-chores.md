@@ -95,12 +95,63 @@ The last version, with 120 trees, gave one model in 512 s undisturbed and in 409
 | A column for each worker, and a bit for each row and level | By arithmetic: a tenth of the bytes. But members go in step, and each needs memory for all the rows. |
 | Fetching the next tile ahead while counting | Measured, and it was slower: 440 ns against 270. |
 
-The codes cost CPU where storage is a local folder, and gain nothing there. One path was kept all the same.
+The codes cost CPU where storage is a local folder, and gain nothing there. At first they were used all the same.
+
+## Late transfers, and what followed
+
+On 512 workers a step waited 14 s for its longest move, and 3 for its median one. `uneven_fleet.py --stalls 10` imitates that: ten requests for each GB wait 10 s.
+"Here" is now 18 workers of 256 MiB on six cores, two of them slow, with links of 14 MB/s, 2.4 million rows and 36 trees. The links allow about 47 s. Times are of growing, from one run each, and the model never changed.
+
+| Change | Where | Without it | With it |
+|---|---|---|---|
+| A move is written in pieces of 16 MiB, three or four at once | Here | 62.8 s | 62.8 s |
+| A second move and a second pack, if others wait in the queue | Here | 62.8 s | 60.0 s |
+| Those two together | Here, with stalls | 93.1 s | 89.6 s |
+| **A request that takes three times the median is made once more** | Here, with stalls | 89.6 s | 62.6 s |
+| No second pack while the share has moves waiting | Here, with every transfer logged | 62.9 s | 58.3 s |
+| No pack at all then (not kept) | The same | 58.3 s | 59.6 s |
+| The sample is drawn in a compiled loop | CPU for a row and count | 8.0 ns | 2.9 ns |
+| Six tops at once for each holder, in place of three | 64 workers on 16 machines, 40 trees | 88.4 s | 83.6 s |
+| Rows are coded only while the link is busy for four fifths of the time | The same, with 128 trees and then 40: a worker's CPU for a tree, less the front's | 1.16 s | 1.04 s |
+| **A share is held by column** | CPU for a row and tree, for eight counts and then the move: here | 200; 54 ns | 131; 69 ns |
+| The same | On a borrowed machine, twice | 618 and 442; 140 and 60 ns | 241 and 262; 202 and 178 ns |
+
+The machine was too busy to repeat these in turn, so a difference of a few seconds proves nothing. The line on codes includes the cost of `malloc_trim`, which came with it.
+
+Pieces gain nothing by themselves. They let a repeat be small, and a repeated piece gets a new name, and so perhaps another server. Their price is three to four times the writes and deletes.
+I had expected more batches at once to help, but with repeats the links here were full from the first trees to the last.
+
+**Counting waited for memory.** A late level wants a sixth of the rows, yet it cost as much as the first, since each row's cache line was fetched to send it down. By column, a pass reads only the bins that it needs. A move must turn them back into rows.
+
+**Codes were a quarter of a worker's arithmetic** on machines whose links were not the limit, to save a tenth of the bytes. Each move now decides for itself, and a pack may read both kinds. Rows that wait in the cluster are always coded.
+
+**Memory was the price of all this, twice.** With the second lanes, workers of 2,048 MiB reached 2,171. A shorter fit with a fixed threshold for `mmap` stayed at 1,345, so glibc was keeping freed pieces in its threads' heaps.
+That threshold cost CPU, so a worker calls `malloc_trim` after each move and pack, which gave 1,704 and 1,797. The night's larger shares then reached 2,197, so only a share that has no more rows than a pack gets second lanes.
+An independent check with workers of 1,024 MiB, the largest shares and stalls saw peaks of 1,142 to 1,308 MiB before that, and 954 to 1,018 after. So nothing is to spare.
+
+**Closing** no longer waits for a move that has lost, but only for its writes that are under way. I first gave those 2 s. An independent test then found files left behind in four runs of four, as a write can land after its process has gone.
+So it waits up to a minute for them.
+
+**A stuck worker** renews its leases, so only it can tell. After 10 s with all its counts or moves held up, the only holder of a share calls visitors for the chores that wait. After 30 s without progress, a captain gives back its batch and permit.
+Both carry on, so a worker that was only slow loses nothing. Leaving altogether would be simpler, but a chore that always takes that long would then never end.
+
+**Far more workers than trees** no longer cut the table into more than 128 shares, unless memory needs it. The others get no seat. That was not timed.
+
+**A later driver could make other codes,** since they were sampled by parts, which follow the files' sizes. If the same rows had been exported again, it decoded moved rows wrongly, with no error. An independent reading found that. The sample is now taken at fixed rows.
+
+### Churn, with these changes
+
+Six workers of 2 GiB, with links of 57 MB/s, grew 124 trees on 6 million rows, with `--life 60 --killed 0.1 --node-dies 120` and without. The build had pieces, repeats and second lanes, but none of the table's last three changes.
+
+| | Seconds | Workers launched; killed | Model |
+|---|---|---|---|
+| Undisturbed | 336 | 6; 0 | 2b685474 |
+| Under churn | 381 | 48; 2 | 2b685474 |
+
+That is **1.13 times as long,** where the target is 1.5. Each ran once, on six cores that some of my other work shared.
 
 ## What is not done
 
-- With one holder of a share, a worker that stays stuck in its counts delays each later level by half a minute. A captain that lives but is stuck holds its batch.
 - A fleet that is throttled below one worker for each share reloads shares for few trees at a time.
-- Closing a run waits for a move that has lost to its repeat, so that it leaves no file behind.
-- A move is one write, and a worker makes one at a time, since memory allows no second.
-- Each count draws the share's sample again, which is a fifth of counting.
+- A node whose columns were all constant costs another level. With 400 constant columns beside three others and `max_features=1`, a small fit took 53 s in teams, and 2 s without a run.
+- When all of storage is slow, repeats add to its load, and trees can go in waves. [The night](the-night-on-many-machines.md#what-to-try-next) showed both.

@@ -67,7 +67,6 @@ They ran on a quarter of the table, 17 to a core, with 48 nodes. All had joined 
 
 This was 3fcfb8c5a. Its tops run ahead of its moves, it has two lanes for counting, it codes moved rows, and it repeats slow chores. The storage client now sent a write's chunks four at a time.
 The hosts were busier than in the first sitting, and with 425 machines the tunnels delay a first packet after half a minute of silence. So the two sittings do not say what each change gained.
-[The manual](../docs/scale.md) has the figures.
 
 ### 51 million rows: 90 s on 512 workers, but only 3.0 times as fast as on 64
 
@@ -108,6 +107,8 @@ They were forked from one process for each machine, and had a `worker_memory` of
 - **Packs took 15 s each,** since each reads a range from all 250 shares. That made most of 3.7 million requests, which an object store would bill and limit.
 - The driver used 39 s of CPU and 895 MiB. Submitting the 6,000 calls took it about 12 s.
 
+That sitting cost 739 core-hours with the rounds', of which 140 went in starting the last 425 machines and copying files to them.
+
 ## The third sitting
 
 ### Its questions
@@ -119,14 +120,72 @@ One machine shows that [repeating late requests](forest-chores.md) hides stalls 
 3. Does the night on 1,000 workers bill 3.2 µs for a row and tree, with the shorter front and enough storage?
 4. If the budget lasts: does the front still grow with the workers, up to 6,000?
 
-## What to do next
+### How it went
 
-1. Give a worker only its own bundle's terms, and merge the categories' tallies and sums without barriers. The front took 30 s on 512 workers, 51 on 1,000 and 114 on 6,000.
-2. Let a run close without waiting for chores that are no longer wanted.
-3. Time requests by server, and try a real object store, before tuning the moves further.
-4. Count trees as they are reported, and not as the driver takes them.
-5. With many more workers than trees, use fewer and larger shares, or fewer workers.
+The machines were one set, which grew from 47 to 351 and then to 500, the most that could be had. So the night got 210 storage servers, where I had planned 300. [The manual](../docs/scale.md) has the figures.
+Before each fit, the workers' machines wrote and read 8 MiB at all servers for 8 s, and then connected to each again, so that no tunnel was idle.
+
+**Some servers are far slower.** Among 225, the median one took 0.24 s for that, the fifteenth slowest 0.67, and the slowest three 2.4 to 4.5. The slowest 3 to 11% were left out of each fit.
+That, more servers, the new front and [the changes to the chores](forest-chores.md#late-transfers-and-what-followed) came together, so the gains below are not those of the code alone.
+
+| Fit | Build | Before | Now | Model |
+|---|---|---|---|---|
+| 51 million rows on 64 | b6258145: pieces, repeats and second lanes | 269 | 250 | 1550dabb |
+| On 512 | With codes only on a full link, more tops, and shares by column | 90 | 56.7 | 1550dabb |
+| On 512 again | cfbceea7 | | 57.4 | 1550dabb |
+| The night on 1,000 | As the second line, and the driver fetched twelve trees at once | 304 | 209 | 168e2b03; its first 32 trees f7a76bae |
+| Its first 32 trees on 6,000 | ea4e612b | 208 | 161 | f7a76bae |
+
+The 64 were to run again on the last build, beside the 512. That run never passed the benchmark's own barrier before the fit. I saw that only when the budget was used up, and did not find out why.
+
+### 512 workers against 64: 4.4 times as fast at best, where the target is 5
+
+The 64 ran a build that used more CPU, and CPU is their limit, so the ratio on one build is probably lower.
+
+| Seconds | What the 512 did |
+|---|---|
+| 0 to 12 | The front, in which a worker works for under 3 |
+| 12 to 21 | Loading the shares, and the first tops. Ten levels follow each other, and no row can move before. Machines were under a third busy. |
+| 21 to 45 | All kinds of chores. Machines were 52 to 81% busy, and their links carried 190 to 300 MB/s. |
+| 45 to 52 | The last packs. A step's longest pack takes 5.7 s, and its median one 1.9. |
+| 52 to 57 | The last trees reach the driver, which clears up and closes the run. |
+
+A step's longest move took 4.0 s, where it had taken 14. In the first run the driver fell 7 s behind, as it fetched trees in their order. Mending that did not show in the second, whose tops were slower: its nodes' hosts withheld up to half their time.
+
+**The roofline.** A worker uses 17 s of CPU, and its machine's tunnel about 6 more for it. It carries 1.9 GB, which is 15 s at a quarter of its link's peak. So the middle part is at the cores' limit, and that part does scale with the workers.
+The other 33 s hardly shrink with more workers. A fifth of 250 s would allow them 26, and a fifth of a faster 64 less. Every saving of CPU makes this ratio worse, and I took those savings all the same.
+
+### The night: 209 s, or 4.2 µs, which misses the target by 1.3 times
+
+| Seconds | What happened |
+|---|---|
+| 0 to 33 | The front: 24 for reading and the categories, 6 for the survey and 3 for binning |
+| 33 to 57 | Loading the shares took 12 s, and the first 126 tops another 12, since they grow in step. |
+| 57 to 195 | Moves and packs, with all tops done by 110 |
+| 195 to 209 | The last packs, and closing, which took under 2 s |
+
+- **Storage still set the pace.** The servers carried 160 to 320 MB/s each. A move waited five times as long for its writes as it computed, and workers' machines were 46% busy.
+- **The trees went in waves.** All 168 batches moved, then all were read, and then many captains deleted files while they held their permits. From 110 to 130 s, most lanes had no chore.
+- **Repeats added to the load.** Even uncoded, the drawn rows are 3,290 GB, but 3,740 were written. When all requests slow down at once, the median of the last ones makes most seem late.
+- **Workers passed their memory,** with 1,888 MiB at the median and 2,197 at most. Since then, a worker with a large share makes only one move and one pack at a time. That has not been run at this size.
+
+**The roofline.** A worker used 69 s of CPU, which is 1.4 µs for a row and tree. Uncoded, it must carry 6.9 GB with its share, which is 92 s or 1.8 µs at 75 MB/s. These servers, at 250 MB/s each, need 130 s for all workers' bytes.
+With this start and end of 71 s, the target leaves 89 s for the middle. So it needs half as many servers again with workers' links always full, or else a start of half the length.
+
+### 6,000 processes: 161 s
+
+- **The front still grows with the workers:** it took 69 s, against 33 on 1,000 and 114 before. The mean worker waited 33 s for others' tasks, 15 for the driver, and 16 for small reads, most of them probably the stages' terms. Reading the plan took 7 more.
+- **A level's coordination** took 0.92 s at the median, 2.1 at p90 and 3.7 at most, where the worst had been 22. A count is 50 ms, and the last of a level's 250 began after 1.0 s.
+  The nodes were half busy, a tenth of them had over 40% of their time withheld, and seven workers shared a core. Its roofline is four calls in series, or some tens of milliseconds on idle machines.
+- **Packs took 8.5 s each,** and made most of 4.3 million reads. With 384 MiB, a share cannot be larger, so there are 250, and 15,000 packs. The default memory would give 128 shares and a fifth of the packs. That was not run.
+
+## What to try next
+
+1. Let a captain give up its permit before it deletes, and stagger the first trees, so that they do not go in waves.
+2. Allow repeats only for a small share of all requests.
+3. Let each worker bin the rows that will be its share, or overlap the loading with the front.
+4. Try a real object store before tuning the moves further.
 
 ## What was not measured
 
-A real object store, launched workers, deaths, and a billion rows. No fit was repeated. The machines cost 739 core-hours with the rounds', of which 140 went in starting the last 425 and copying files to them.
+A real object store, launched workers, deaths, and a billion rows. Only the fit on 512 workers was repeated. The third sitting cost 747 core-hours, of which about half went in adding machines and in getting commands and files to them.
