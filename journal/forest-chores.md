@@ -150,6 +150,9 @@ Six workers of 2 GiB, with links of 57 MB/s, grew 124 trees on 6 million rows, w
 
 That is **1.13 times as long,** where the target is 1.5. Each ran once, on six cores that some of my other work shared.
 
+By the time of the last build (735dbf70), other tests filled the machine, and I stopped an undisturbed run after nine minutes. So I cut the rows, the memory and the links to a quarter, and ran both at once, with 116 trees.
+They took 314 s and 362 s, with 47 workers launched and 2 killed. That is **1.15 times as long,** and both gave the model b3a351bd.
+
 ## What is not done
 
 - A fleet that is throttled below one worker for each share reloads shares for few trees at a time.
