@@ -92,6 +92,18 @@ Up to six of those, with up to 24 nodes each, then ran together. After that, a c
 | `night/many-namespaces` | The slowest small call took 1.09 s, against a limit of 1. | Alternately on three busy cores, 0.7.0 took 0.22, 0.20 and 0.32 s, and 0.6.0 took 0.14, 0.14 and 1.06. |
 | `waves/new-keys-stall-their-group` | Its yardstick did not end within 80 s. | Side by side, it passed on 0.7.0 and on 0.6.0. Their yardsticks took 37 and 36 processor-seconds. |
 
+## After the later changes
+
+At e484bfdc, 89 cases ran again, at a load of 100 to 280: all of `plain`, `lakes`, `nightly`, `forests`, `beside`, `field`, `kin` and `tasks`, with `outages/rolling-upgrade`,
+`limping/lossy-link-slows-rounds` and `limping/restart-leaves-slow-rounds`. Of those, 81 passed. Six are named above, and the adapted copies of the two on forests and runs passed again. The other two did not measure:
+
+| Case | First run | Run for diagnosis, at a load of about 100 |
+|---|---|---|
+| `plain/repeat-after-signal-counts-twice` | Only 26 signals came, and it needs 50. | None of 363 signals doubled a call. |
+| `forests/queued-calls-block-their-own-run` | Its cluster was not healthy within 60 s. | It passed. |
+
+At 8e481fe6, which changed only Python in the product, 28 ran once more and passed: 16 of `forests`, 8 of `lakes`, 2 of `nightly`, `plain/restart-reuses-stale-file` and `field/killed-drivers-workers-serve-old-code`.
+
 ## A lead that was not followed: starved nodes do more work
 
 That yardstick is twelve tasks of 60,000 small merges each, which end together. It should cost the same however busy the machine is, but its first run used about 250 processor-seconds.
