@@ -33,6 +33,22 @@ The second sitting had a busy host. A star marks a run from which it withheld ov
 No median of three is a tenth worse. But in the one quiet pair `hot` was 8% slower, `spread` 6%, `mix` 11% and one caller 31%, just as the host was getting busy. Two earlier sittings had `hot` at 1.00 and 1.04 times 0.6.0's rate,
 `spread` at 0.93 and 1.05, and one caller's time at 1.06 and 0.95.
 
+The third sitting ran 5f406c96. The host was very busy during this release's first turn, from which it withheld 334 core-seconds in the case of the silent primary.
+
+| Milliseconds | This release | 0.6.0 |
+|---|---|---|
+| The worst wait when a primary is killed | 236\*, 186, 238 | 178, 269\*, 218 |
+| When it goes silent | 2,259\*, 601, 644\* | 536, 594, 527 |
+| A new Python process's first result, through a wrapper of the interpreter | 287\*, 181, 185 | 177, 188, 166 |
+| A level of 32 workers and 2 MiB | 102\*, 62.4, 67.6 | 67.5, 74.3, 63.7 |
+| 375 workers | 21.6, 12.9, 12.0 | |
+| The allreduce | 5.56, 2.36, 2.69 | |
+
+**The silent primary is not cleared.** Its median is a fifth above 0.6.0's, and its one undisturbed run 12%, though that is within the 630 ms that 0.6.0 took in an earlier sitting.
+The level is no slower than in 0.6.0, whose 61 ms came from another sitting too.
+
+In the busy turn, a flood of small calls took rounds of 375 workers from 17.8 ms to 64, with a worst call of 108. Beside a thin and lossy link, rounds took 255 ms against 258 before, so R2 is met.
+
 ## What is given up
 
 No further design was tried for this release's last build. [The small ones](light-rounds.md) had been used up, and the rest need new messages.
@@ -40,11 +56,11 @@ No further design was tried for this release's last build. [The small ones](ligh
 | Target | Figure | Its profile | Its roofline | Designs tried |
 |---|---|---|---|---|
 | R1: a p99 of 1.4 medians | 1.63 (1.51-1.70) | [Checkpoints and pauses](slowest-rounds.md#the-causes) | 1.3, for a checkpoint that is waited for | [One trip](checkpoint-trip.md), and [three more](slowest-rounds.md#what-was-tried) |
-| R3: 1.3 times beside a flood | 2.4 times, earlier | [Relays' cores, or the log](floods.md#floods-of-long-values) | Below | [Three options and six settings](floods.md) |
+| R3: 1.3 times beside a flood | 3.6 times on a busy host, and 2.4 earlier | [Relays' cores, or the log](floods.md#floods-of-long-values) | Below | [Three options and six settings](floods.md) |
 | R4: 1.5 times the floor at 256 KiB | 648 ms, or 2.0 times the 323 of another sitting | [No pass has over 7%](long-totals.md#6000-workers-of-256-kib) | The floor, which makes one pass where an exact, fingerprinted sum makes several | [Large rounds](large-rounds.md) |
-| R5: a level in 40 ms | 70 ms, earlier | [Each step's time](long-totals.md#the-profile) | Below | [Four](long-totals.md#what-was-tried) |
-| R6: 375 workers in 10.5 ms | 12.4 ms, earlier | [The critical path](light-rounds.md#the-problem) | 9 ms | [The table of settings](light-rounds.md#what-was-tried) |
-| R7: an allreduce in 2.3 ms | 2.38 ms, earlier | Below | Below | [Three](light-rounds.md#the-allreduce) |
+| R5: a level in 40 ms | 68 ms | [Each step's time](long-totals.md#the-profile) | Below | [Four](long-totals.md#what-was-tried) |
+| R6: 375 workers in 10.5 ms | 12.9 ms | [The critical path](light-rounds.md#the-problem) | 9 ms | [The table of settings](light-rounds.md#what-was-tried) |
+| R7: an allreduce in 2.3 ms | 2.69 ms | Below | Below | [Three](light-rounds.md#the-allreduce) |
 | B1: 1.3 times the floor on 48 machines | 1.9 times | [Phases](where-the-time-goes.md#the-table) | [The floor, and four commits](rounds-on-many-machines.md#against-060) | Those of R6, and [lost packets](lost-packets.md) |
 
 **R3.** A flood takes whatever the nodes' threads have, so an even split would leave the other run half of them. That run keeps them about half busy by itself, so its rounds could stay near their usual time,
