@@ -44,4 +44,6 @@ The trial showed two wrong answers of the old code, both for a module that was i
 - If it had put another object in its place, it was in nobody's list. The file that its name finds now stands for it.
 - If a link above it had been turned to older files, those passed for what had been imported. The links' own times now count too.
 
+A loader that runs another file into an imported module gave a wrong answer too, so the digest is now that of the loader's file.
+
 A folder above such a module that is renamed after `import muster` is seen too, since that import notes the digests of the program's earlier modules. One that is renamed before it is not. A folder's time of change also moves when a file is made in it, or when an overlay copies it up, so it would refuse most programs.

@@ -933,6 +933,8 @@ def turn(release):
     time.sleep(0.02)
     os.symlink(release, "next")
     os.replace("next", "current")
+def run_into(module, file):
+    type(module.__loader__)(module.__name__, file).exec_module(module)
 def swap(folder, other):
     os.rename(folder, "gone")
     os.rename(other, folder)
@@ -955,6 +957,7 @@ PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.module
         (PLAIN, "turn('old'); sys.path.insert(0, 'current'); import pricing; turn('.')", "ImportError"),
         (PLAIN, "sys.path.insert(0, 'live'); import pricing, muster; swap('live', 'old')", "ImportError"),
         (PLAIN, "sys.path.insert(0, 'live'); import pricing, muster", "1"),
+        (PLAIN, "import muster, pricing; run_into(pricing, 'old/pricing.py')", "ImportError"),
         (REPLACED, "import muster, pricing; edit(20)", "ImportError"),
         (REPLACED, "import muster; load('pricing', path); edit(20)", "ImportError"),
         (REPLACED, "import pricing; edit(20)", "ImportError"),

@@ -76,14 +76,16 @@ class _GetCode:
 
     def __get__(self, loader: Any, kind: Any = None, _plain: Any = SourceFileLoader.get_code) -> Any:
         if (caller := sys._getframe(1)).f_code is _EXEC_MODULE:
-            _note_load(caller.f_locals["module"])
+            _note_load(caller.f_locals["module"], loader)
         return _plain.__get__(loader, kind)
 
 
-def _note_load(module: object) -> None:
+def _note_load(module: object, loader: Any) -> None:
+    """The loader may run another file into the module than its spec names."""
     spec = spec_of(module)
     if spec is not None and _is_own(spec):
-        loads, digest = loads_of(spec), digest_on_disk(spec)
+        run = ModuleSpec(spec.name, loader, origin=getattr(loader, "path", spec.origin))
+        loads, digest = loads_of(spec), digest_on_disk(run)
         loads[id(module)] = digest
         if sys.modules.get(spec.name) is module:
             loads[None] = digest
