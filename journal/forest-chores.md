@@ -116,7 +116,8 @@ On 512 workers a step waited 14 s for its longest move, and 3 for its median one
 | **A share is held by column** | CPU for a row and tree, for eight counts and then the move: here | 200; 54 ns | 131; 69 ns |
 | The same | On a borrowed machine, twice | 618 and 442; 140 and 60 ns | 241 and 262; 202 and 178 ns |
 
-The machine was too busy to repeat these in turn, so a difference of a few seconds proves nothing. The line on codes includes the cost of `malloc_trim`, which came with it.
+The machine was busy, so a difference of a few seconds proves nothing. The line on codes includes the cost of `malloc_trim`, which came with it.
+With stalls, the code before all these changes and the last build ran in turn, twice. Growing took 93.7 and 108.4 s, against 65.4 and 69.6. Closing then took 5.8 and 4.5 s where it had taken none, as it waits for writes that have lost.
 
 Pieces gain nothing by themselves. They let a repeat be small, and a repeated piece gets a new name, and so perhaps another server. Their price is three to four times the writes and deletes.
 I had expected more batches at once to help, but with repeats the links here were full from the first trees to the last.
