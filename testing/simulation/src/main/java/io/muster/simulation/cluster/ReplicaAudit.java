@@ -48,6 +48,10 @@ final class ReplicaAudit {
                 .forEach(Map::clear);
     }
 
+    boolean hasLogged(Machine machine, EntryId id) {
+        return entries.getOrDefault(id, List.of()).stream().anyMatch(copy -> copy.machine.equals(machine));
+    }
+
     /** Two logs agree wherever index and term do. An entry that never left its folder may be lost, and replaced. */
     void appended(EntryId id, Copy copy) {
         List<Copy> copies = entries.computeIfAbsent(id, _ -> new ArrayList<>(3));

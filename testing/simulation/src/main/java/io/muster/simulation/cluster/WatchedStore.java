@@ -23,6 +23,7 @@ final class WatchedStore implements Store {
 
     private final Int2LongMap lastIndexByGroup = new Int2LongOpenHashMap();
     private final Int2LongMap lastTermByGroup = new Int2LongOpenHashMap();
+    private long syncedWhenAsked;
 
     WatchedStore(Store store, Machine machine, ReplicaAudit audit, SimulatedProcess life) {
         this.store = store;
@@ -35,8 +36,11 @@ final class WatchedStore implements Store {
     public void append(int group, long index, long term, Payload entry) {
         store.append(group, index, term, entry);
         long ticket = store.written();
+        ReplicaAudit.EntryId id = new ReplicaAudit.EntryId(group, index, term);
+        // A node writes old entries again to free a segment, and the plan may have changed since.
+        boolean isRepeat = audit.hasLogged(machine, id);
         audit.appended(
-                new ReplicaAudit.EntryId(group, index, term),
+                id,
                 new ReplicaAudit.Copy(
                         machine,
                         entry,
@@ -45,7 +49,7 @@ final class WatchedStore implements Store {
                                 || (store.synced() >= ticket
                                         && (trustedThrough.get(group) >= ticket || !isRecovering(group)))));
         noteIfLoggingAlone(group);
-        if (entry.byteAt(0) == Entry.MEMBERSHIP) {
+        if (entry.byteAt(0) == Entry.MEMBERSHIP && !isRepeat) {
             checkZones(group, index, Membership.read(new Entry(term, entry).body()));
         }
         if (lastIndexByGroup.put(group, index) >= index) {
@@ -157,7 +161,15 @@ final class WatchedStore implements Store {
 
     @Override
     public long synced() {
-        return store.synced();
+        long synced = store.synced();
+        RunningNode running = machine.running();
+        if (synced > syncedWhenAsked && running != null) {
+            syncedWhenAsked = synced;
+            running.node().replicas().stream()
+                    .filter(held -> !held.replica.isRecovering())
+                    .forEach(held -> trustedThrough.mergeLong(held.id, synced, Math::max));
+        }
+        return synced;
     }
 
     @Override
