@@ -218,6 +218,7 @@ bug whose cause teaches something, and an index by cause.
 - [An independent check of fitted models, warm starts and chores](checking-models-and-chores.md)
 - [The outside cases on 0.7.0](cases-of-0.7.0.md)
 - [The promises of 0.7.0, checked on real processes](promises-of-0.7.0.md)
+- [Every feature's speed at the release of 0.7.0](wide-at-the-release.md)
 
 ## The code and the manual
 

@@ -121,6 +121,16 @@ A file used to salt its rows' tickets. Tickets from contents alone would draw eq
 through the whole table, and only the calls that hold a copy of an earlier call's row are made again. That is nine bytes for each row in the driver, which the bound on the table limits to 90 MB.
 Files and memory now give the same model. The total weight is rounded to twelve digits, since weights that add up to 1 lie on the boundary between two scales.
 
+## At the release
+
+On AMD EPYC cores, Muster was 4.0 to 4.8 times as fast as oneDAL on 8 cores, in the sittings in which the two took turns. Its last figures there were 6.6, 4.6, 3.7 and 3.5 s on 4, 8, 16 and 32 cores, and oneDAL's earlier ones 32.3, 20.7, 11.6 and 9.1.
+
+The release itself was timed beside oneDAL 2025.11 on Intel Xeon cores, where both are quicker and oneDAL gains more. Three pairs on 8 cores took 3.90 and 12.93 s, 3.23 and 10.45, and 3.56 and 12.61. That is 3.2 to 3.5 times, so **the target is missed there, and given up.**
+On 4 cores the ratios were 3.8 to 4.3, and on 16 they were 2.9 to 3.3.
+
+In the median fit on 8 cores, opening the run and listing took 0.28 s, reading 0.72, the survey 0.29, edges and binning 0.27, and the trees 1.88. Four times would be 3.15 s. The trees alone are 6.7 times as fast as oneDAL,
+and their loop is within 1.3 to 1.7 times of [its roofline](#the-loop). The other half is work that oneDAL is spared, since it has the rows in memory. [The front](forest-front.md) has what was tried there.
+
 ## What is not done
 
 The first two have since been done, by [stages](forest-stages.md). [Teams](forest-teams.md) have replaced the sharded loop.

@@ -69,6 +69,9 @@ So the time probably goes in the run or the nodes. Two guesses come from reading
 
 Timing these rows with the nodes on cores of their own would tell the two apart.
 
+Two shapes were then timed again on three cores of an otherwise quiet machine, in three alternate pairs. On launched workers the gap did not repeat: 2,000 rows took 1.9-2.6 s before and 2.0-2.2 now, and 100 classes 4.7-5.2 and 4.6-5.5.
+The local fit of 2,000 rows was still about 0.1 s slower, at 0.32-0.45 s against 0.44-0.55. Its cause is not known.
+
 ### A run's worker
 
 Its 1.1 MiB were not traced. In another sitting the worker and its two companion processes had 10 threads and 34 descriptors, where 0.6.0's had 8 and 23. [Wills](wills.md#what-it-costs) are one new user of connections.
