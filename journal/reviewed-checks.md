@@ -217,3 +217,6 @@ The test of a very large item took 31 s on those cores, so its calls now have a 
 | `ProgramRun`, on a named `receive` | No. This release's clients refuse that call, so the simulator cannot make it. | Nodes still accept it from clients of 0.6.0. It [reaches them as a `take`'s does](no-named-leases.md#what-a-node-refuses-nothing-new), and the programs still take. |
 | `WatchedStore`, on a replica that gives up its trust | Yes. In seed 3290009139 at e484bfdc a follower synced and acknowledged an entry while trusted, and then heard of a copy of its folder. The primary's own sync ended 4 ms after that, and it committed. The check meant to allow this, but noted trust only when a record was saved. | Trust is also noted whenever the node learns of a sync, for what that sync covered. |
 | `ZoneAudit` | Yes. In seed 3290010450 at e484bfdc a node wrote old entries again to free a segment, and a change of plan 7 was judged by plan 18. | A change is judged when a machine first logs it. |
+
+Readers who had not written these changes checked them. With the last two, the old and new checks failed on the same seeds for three planted bugs: an untrusted acknowledgement that counts (64 of 200), one that is sent before its sync (27 of 30),
+and a swap that ignores zones (6 of 141). That reader also asked that a repeat be told by its bytes, which it now is. The reason why the first seed's commit is safe was read through for three voters, and not for five.

@@ -44,7 +44,8 @@ The third sitting ran 5f406c96. The host was very busy during this release's fir
 | 375 workers | 21.6, 12.9, 12.0 | |
 | The allreduce | 5.56, 2.36, 2.69 | |
 
-**The silent primary is not cleared.** Its median is a fifth above 0.6.0's, and its one undisturbed run 12%, though that is within the 630 ms that 0.6.0 took in an earlier sitting.
+**That sitting did not clear the silent primary.** Its median is a fifth above 0.6.0's, and its one undisturbed run 12%, though that is within the 630 ms that 0.6.0 took in an earlier sitting.
+Four more alternate pairs ran on 448f21a6, on an Intel machine and with `MUSTER_AOT=off`. Release 0.6.0 took 580, 496, 500 and 540 ms, and this one 700, 458, 502 and 466. The first pair had CPU withheld.
 The level is no slower than in 0.6.0, whose 61 ms came from another sitting too.
 
 In the busy turn, a flood of small calls took rounds of 375 workers from 17.8 ms to 64, with a worst call of 108. Beside a thin and lossy link, rounds took 255 ms against 258 before, so R2 is met.

@@ -48,8 +48,9 @@ final class ReplicaAudit {
                 .forEach(Map::clear);
     }
 
-    boolean hasLogged(Machine machine, EntryId id) {
-        return entries.getOrDefault(id, List.of()).stream().anyMatch(copy -> copy.machine.equals(machine));
+    boolean hasLogged(Machine machine, EntryId id, Payload bytes) {
+        return entries.getOrDefault(id, List.of()).stream()
+                .anyMatch(copy -> copy.machine.equals(machine) && copy.bytes.equals(bytes));
     }
 
     /** Two logs agree wherever index and term do. An entry that never left its folder may be lost, and replaced. */

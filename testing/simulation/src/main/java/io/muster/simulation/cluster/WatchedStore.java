@@ -38,7 +38,7 @@ final class WatchedStore implements Store {
         long ticket = store.written();
         ReplicaAudit.EntryId id = new ReplicaAudit.EntryId(group, index, term);
         // A node writes old entries again to free a segment, and the plan may have changed since.
-        boolean isRepeat = audit.hasLogged(machine, id);
+        boolean isRepeat = audit.hasLogged(machine, id, entry);
         audit.appended(
                 id,
                 new ReplicaAudit.Copy(
