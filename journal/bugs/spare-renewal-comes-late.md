@@ -12,4 +12,7 @@ so a [slow log](late-renewals-fill-a-slow-log.md) gets no more than before at it
 
 **Limits.** The change moves the seed's timing, so that it now passes shows little. A lease still lapses if both connections take two thirds of it. Python's client was not changed: after a late renewal it changes connections, and stays on the new one.
 
+**Still open.** Seed 3295001687 at 4cf3e961 fails in the same way. It has one group, disks of 17 ms and queues of 564 bytes, and other workers' renewals there took over 1.4 s on both connections. The worker renewed on time, on each of its two,
+and neither call was applied before its lease of 1.5 s lapsed. So one connection more is no cure, and renewals probably need room of their own in a relay. The seed's check is unchanged.
+
 **Test.** `TasksTest.theRenewalAfterALateOneGoesOnBothConnectionsAtOnce`.
