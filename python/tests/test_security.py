@@ -207,6 +207,15 @@ def test_a_tenant_has_runs_under_its_prefix(secured):
         muster.Run("speech-night", 1, cluster=secured.nodes, credentials=folder)
 
 
+def test_a_worker_with_a_run_token_stores_a_large_result_and_a_large_error(secured, worker):
+    def fail(size):
+        raise ValueError(bytes(size))
+
+    with muster.Run("large", workers=1, cluster=secured.nodes, credentials=worker) as run:
+        assert run.executor.submit(bytes, 17 << 20).result() == bytes(17 << 20)
+        assert run.executor.submit(fail, 17 << 20).exception().args == (bytes(17 << 20),)
+
+
 def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured, worker):
     def secrets():
         import sys

@@ -155,20 +155,25 @@ def _wait_for_room(refusal: MusterError, first_refused_at: float) -> float:
 
 
 def quota_of(client: Client) -> float:
-    """In bytes. It is infinite if the namespace has none, or if the client has only a run token, which may not ask."""
+    """In bytes. It is infinite if the namespace has none, or if the client may not ask."""
     name = client._session.driver().engine.settings.namespace_name
-    try:
-        found = patiently(without_deadline(client).namespaces.limits)
-    except DidNotHappenError as error:
-        if error.status is not Status.DENIED:
-            raise
-        found = []
+    found = _unless_denied(without_deadline(client).namespaces.limits) or []
     return next((limits.quota for limits in found if limits.namespace.name == name), None) or math.inf
 
 
-def capacity_of(client: Client) -> int:
-    """The bytes that the cluster would hold if it were empty, judged by one of its nodes."""
-    return int(patiently(without_deadline(client).object("$node", "self").read, "capacity"))
+def capacity_of(client: Client) -> float:
+    """The bytes that the empty cluster would hold, judged by one node. It is infinite if the client may not ask."""
+    return _unless_denied(without_deadline(client).object("$node", "self").read, "capacity") or math.inf
+
+
+def _unless_denied(question: Callable[..., T], *arguments: Any) -> T | None:
+    """A worker has only a run token, which reaches nothing but its namespace's objects."""
+    try:
+        return patiently(question, *arguments)
+    except DidNotHappenError as error:
+        if error.status is not Status.DENIED:
+            raise
+        return None
 
 
 def usage_of(client: Client) -> int:
