@@ -3,16 +3,20 @@ package io.muster.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Partial;
+import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.rendezvous.LiveAllreduce;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.FakeHost;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Operation;
 import io.muster.protocol.SparseArray;
 import io.muster.protocol.SparseLongs;
@@ -20,9 +24,11 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,6 +79,41 @@ class CallCostsTest {
         }
         assertThat(Arrays.deepEquals(twin.parts().toArray(), host.parts().toArray()))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"number", "bytes", "list", "array"})
+    void aCallOfTheMostItemsAllocatesInProportionToItsLength(String kind) {
+        Object item = switch (kind) {
+            case "number" -> 1L << 40;
+            case "bytes" -> new byte[100];
+            case "list" -> List.of("a", Map.of("b", 1.5));
+            default -> new long[] {1, 2, 3};
+        };
+        int most = LeaseCalls.MOST_ITEMS;
+        byte[] items = FakeHost.encode(Collections.nCopies(most, item).toArray());
+        long allowed = FIXED_BYTES + 2048L * most;
+        FakeHost queue = new FakeHost(LiveQueue.TYPE);
+
+        assertThat(allocatedBy(() -> queue.sendEncoded("put-all", items).value()))
+                .isLessThan(allowed);
+        assertThat(allocatedBy(() -> LiveQueue.roomToPutAll(new ByteReader(items), LogRules.CURRENT)))
+                .isLessThan(allowed);
+        assertThat(allocatedBy(() -> queue.call("try-receive-many", new byte[LeaseCalls.KEY_BYTES], most)))
+                .isLessThan(allowed);
+        assertThat(queue.call("size")).isEqualTo((long) most);
+    }
+
+    @Test
+    void aCallOfManyKeysAllocatesInProportionToItsLength() {
+        Map<String, long[]> values = new TreeMap<>();
+        IntStream.range(0, 10_000).forEach(key -> values.put("k" + key, new long[] {key, 1}));
+        long allowed = FIXED_BYTES + 4096L * values.size();
+        FakeHost map = new FakeHost(LiveMap.TYPE);
+
+        assertThat(allocatedBy(() -> map.call("merge-all", values))).isLessThan(allowed);
+        assertThat(allocatedBy(() -> map.call("get-all", values.keySet().toArray())))
+                .isLessThan(allowed);
     }
 
     @Test

@@ -36,13 +36,24 @@ public final class Canonical {
 
     /** Reads a value, and returns a successful result that holds it. */
     static byte[] result(ByteReader in, int maxBytes, int depth) {
-        // A large value is nearly always the last argument, and already canonical, so it will fill the array exactly.
-        ByteWriter out = CommonResults.begin(in.remaining() + (in.remaining() > 1024 ? 0 : 16));
+        // A large value is nearly always canonical already, so it will fill the array exactly.
+        int length = lengthOfNext(in);
+        ByteWriter out = CommonResults.begin(length + (length > 1024 ? 0 : 16));
         copy(in, out, depth);
         if (out.size() > maxBytes) {
             throw new Refusal(Status.TOO_LARGE, "the value has " + out.size() + " bytes, and the limit is " + maxBytes);
         }
         return out.size() == out.array().length ? out.array() : out.toArray();
+    }
+
+    private static int lengthOfNext(ByteReader values) {
+        ByteReader in = values.duplicate();
+        try {
+            ValueWalk.skip(in);
+        } catch (MalformedException leftToTheCopy) {
+            // Its refusal is the one that logs have recorded.
+        }
+        return in.position() - values.position();
     }
 
     /** Whether two successful results in this form hold the same value. Packing an array does not change it. */
