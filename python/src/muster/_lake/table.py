@@ -113,7 +113,8 @@ class Table(NamedTuple):
         """Of the agreed columns that the file holds itself. Its folders give the rest."""
         counts, folders, own = Counter(contents.names), partitions_of(file.url), {}
         for name in self.names:
-            if counts[spelt := contents.spelling_of(name)] == 1:
+            spelt = contents.spelling_of(name)
+            if counts[spelt] == 1:
                 own[name] = spelt
             elif counts[spelt] or name not in folders:
                 remedy = ""
