@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica whose process has only restarted has forgotten nothing, unless its folder was left behind in a move. The
  * copy could count only after every other voter had accepted it, so one trusted voter's answer rules that out.
  *
- * <p>Of five voters, one may stay silent: whatever an earlier life helped to decide is known to two others. What is not yet
- * decided must never be, so those that answer pass this life's watermarks on with their votes and acknowledgements. And
- * since the silent one cannot rule a copy out, even a restarted process then needs a majority's answers.
+ * <p>Of five voters, one may stay silent if the other three are not in doubt: whatever an earlier life helped to decide is known
+ * to one of them. What is not yet decided must never be, so they pass this life's watermarks on with their votes and
+ * acknowledgements. And since the silent one cannot rule a copy out, even a restarted process then needs a majority's answers.
  */
 final class Recovery {
     private static final long ASK_EVERY_MILLIS = 100;
@@ -64,12 +64,8 @@ final class Recovery {
         return LegacyForces.withoutUndoneMembers(recoveryResponse, log.last().term());
     }
 
-    /** A folder that could not spare a voter for itself must not help another to, so it says no more than a copy would. */
     private static Trust standingAsWitness(RaftState state) {
         Trust standing = state.standing();
-        if (standing == Trust.SUSPECT && state.sharesWatermarks() && !state.host.mayRecoverUnaided(false)) {
-            return Trust.COPIED;
-        }
         return standing.isIntact() && state.lacksSecondWitness() ? Trust.SUSPECT : standing;
     }
 
@@ -203,10 +199,9 @@ final class Recovery {
     private static RecoveryResponse moreUseful(RecoveryResponse old, RecoveryResponse fresh) {
         int gain = fresh.standing().compareTo(old.standing());
         boolean isGone = fresh.standing() == Trust.LOST; // What it had can no longer be copied from it.
-        boolean isRefused = fresh.standing() == Trust.COPIED && old.standing() == Trust.SUSPECT;
         // A witness that had yet to apply its group's split had nothing to copy from.
         boolean isBetterTarget = fresh.last().isBefore(old.last()) || old.last().isBefore(LogPosition.BIRTH);
-        return isGone || isRefused || gain > 0 || (gain == 0 && isBetterTarget) ? fresh : old;
+        return isGone || gain > 0 || (gain == 0 && isBetterTarget) ? fresh : old;
     }
 
     private void copyFrom(int node) {
@@ -253,13 +248,11 @@ final class Recovery {
     }
 
     /**
-     * A folder that is known to be wrong needs witnesses that are known to be right, or two old folders could agree. For the
-     * same reason the silent voter first gets a chance to refuse this one, and is not spared if it does.
+     * A witness in doubt could be a second wrong folder, and the silent voter the only one left that has some call. That voter
+     * also first gets a chance to refuse this folder, and is not spared if it does.
      */
     private boolean canSpareTheSilent() {
-        Trust least = state.standing().compareTo(Trust.SUSPECT) < 0 ? Trust.MARKED : Trust.SUSPECT;
-        Predicate<RecoveryResponse> counts =
-                response -> response.standing().compareTo(least) >= 0 && isFromOneOfFive(response);
+        Predicate<RecoveryResponse> counts = response -> response.standing().isIntact() && isFromOneOfFive(response);
         return state.host.isRaised()
                 && silentWitnesses().size() == 1
                 && state.host.mayRecoverUnaided(false)

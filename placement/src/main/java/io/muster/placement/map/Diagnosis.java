@@ -73,14 +73,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                 && (!absentAmong(witnesses).isEmpty()
                         || !lostAmong(witnesses, replicas).isEmpty())) {
             disksToTrust = unproven;
-            boolean sparesOne = voters.size() >= ClusterMap.MOST_REPLICAS
-                    && absentAmong(witnesses).size() == 1
-                    && lost.isEmpty()
-                    && copied.isEmpty();
-            advice = (sparesOne
-                            ? "Four of five replicas can prove each other's disks, so wait a few seconds first. "
-                            : "")
-                    + adviceOnUnprovenDisks(unproven, absentAmong(witnesses), lostAmong(witnesses, replicas));
+            advice = adviceOnUnprovenDisks(unproven, absentAmong(witnesses), lostAmong(witnesses, replicas));
         } else if (voters.size() == 1 && !unproven.isEmpty()) {
             disksToTrust = unproven;
             advice = addresses(unproven)
@@ -187,8 +180,9 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                 + (absent.isEmpty()
                         ? addresses(lost) + ", which has lost its data. If"
                         : addresses(absent) + ". Start that node if you can. Otherwise, if")
-                + " no folder was " + OLD_FOLDER + ", run " + commands
-                + ", which loses nothing. If one was, or that does not help, "
+                + " no folder was " + OLD_FOLDER + ", and no disk has lost writes that it reported as synced, run "
+                + commands
+                + ", which loses nothing. If you are not sure, or that does not help, "
                 + SALVAGE + ".";
     }
 

@@ -46,7 +46,6 @@ final class DiskLosses {
 
     private List<Integer> harmed = List.of();
     private boolean areTwoOfFiveHarmed;
-    private boolean mayHarmBeHidden;
     private boolean isSoleVoterHarmed;
     private boolean isSoleVoterMended;
     private boolean isFounded;
@@ -100,18 +99,6 @@ final class DiskLosses {
         if (claimAsSecondOfFive(wanted)) {
             return cluster.machineOf(wanted.id());
         }
-        return claimAlone(wanted);
-    }
-
-    /** The same for harm that nothing may give away. Two such disks of five could agree while a third node is silent. */
-    @Nullable
-    Machine claimForHiddenHarm(Machine wanted) {
-        Machine machine = mayHarmBeHidden ? claimAlone(wanted) : claim(wanted);
-        mayHarmBeHidden |= machine != null;
-        return machine;
-    }
-
-    private @Nullable Machine claimAlone(Machine wanted) {
         boolean granted = claimAll(List.of(wanted));
         return granted || harmed.size() == 1 ? cluster.machineOf(harmed.getFirst()) : null;
     }
@@ -327,7 +314,7 @@ final class DiskLosses {
                         : areTwoHarmed() ? "two lost disks" : "a lost disk";
                 cluster.world().count(harmed, "recovered from " + lost);
                 harmed = List.of();
-                areTwoOfFiveHarmed = mayHarmBeHidden = isSoleVoterHarmed = isSoleVoterMended = false;
+                areTwoOfFiveHarmed = isSoleVoterHarmed = isSoleVoterMended = false;
                 soleVoterFolders.forget();
                 writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);

@@ -12,7 +12,9 @@ import io.muster.simulation.kernel.World;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What operators do to folders and addresses, on purpose or by mistake. */
@@ -105,13 +107,56 @@ final class FolderSlips {
 
     /**
      * Two nodes acknowledge calls that the rest miss, and then both disks are harmed. One is emptied, or goes back to
-     * before a reboot that its peers know of. Were both old copies that nothing gives away, no system could be right.
+     * before a reboot that its peers know of. Only five replicas can be right if nothing gives either away.
      */
     void harmTwo(Machine first) {
         Machine second = dice.pick(cluster.members());
         if (first.isMember() && first.id() != second.id()) {
-            losses.onceNoneIsHarmed(() -> prepareToHarm(first, second));
+            losses.onceNoneIsHarmed(() -> {
+                if (losses.replicaCounts.hasFiveEverywhere() && dice.chance(0.7)) {
+                    forgetTogether(List.of(first, second));
+                } else {
+                    prepareToHarm(first, second);
+                }
+            });
         }
+    }
+
+    /** The two confirm calls with a third alone. They then go back to snapshots, or are cloned, while that one is silent. */
+    private void forgetTogether(List<Machine> both) {
+        Machine third = dice.pick(cluster.members().stream()
+                .filter(other -> !both.contains(other))
+                .toList());
+        SimulatedNetwork.Cut cut = cluster.network().drop(SimulatedNetwork.around(both.get(0), both.get(1), third));
+        Map<Machine, MemoryDisk.Copy> old = new LinkedHashMap<>();
+        both.forEach(machine -> old.put(machine, machine.drive().disk().copy()));
+        injector.undoAfter(dice.nextLong(2 * SECOND), () -> {
+            losses.endReservation();
+            long silence = dice.nextLong(2 * SECOND, 5 * SECOND);
+            if (!both.stream().allMatch(this::canBeCopied)
+                    || !losses.replicaCounts.hasFiveEverywhere()
+                    || !losses.claimAll(both)) {
+                cut.heal();
+            } else if (dice.chance(0.3)) {
+                world.count(both, "two disks of five cloned behind a cut");
+                old.forEach((original, snapshot) -> {
+                    Machine clone = cluster.copyToNewMachine(original);
+                    clone.drive().disk().restoreSnapshot(snapshot);
+                    clone.start();
+                });
+                injector.undoAfter(silence, cut::heal);
+            } else {
+                world.count(both, "two disks of five rolled back beside a late node");
+                cut.heal();
+                third.cutPower();
+                injector.undoAfter(silence, third::start);
+                old.forEach((machine, snapshot) -> {
+                    machine.cutPower();
+                    machine.drive().disk().restoreSnapshot(snapshot);
+                    machine.start();
+                });
+            }
+        });
     }
 
     private void prepareToHarm(Machine first, Machine second) {
@@ -207,6 +252,10 @@ final class FolderSlips {
 
     private Machine copyToNewMachine(Machine original) {
         Machine copy = cluster.copyToNewMachine(original);
+        if (losses.replicaCounts.hasFiveEverywhere() && dice.chance(0.5)) {
+            world.count(original, "whole disk cloned");
+            copy.drive().disk().restoreSnapshot(original.drive().disk().copy());
+        }
         if (original.running() == null) { // Or some of that may not have reached its files.
             copy.drive().setLoggedAloneAt(original.drive().loggedAloneAt());
         }

@@ -105,8 +105,8 @@ final class Injector {
                 disk.setCapacity(disk.usedBytes() + dice.spread(1, 256 << 20));
                 undoLater(() -> disk.setCapacity(ROOMY_DISK_BYTES));
             }
-            case FLIPPED_BITS -> loseDisk(diskLosses.claimForHiddenHarm(victim), this::flipBits);
-            case OLD_DISK -> loseDisk(diskLosses.claimForHiddenHarm(victim), diskLosses::rollBack);
+            case FLIPPED_BITS -> loseDisk(diskLosses.claim(victim), this::flipBits);
+            case OLD_DISK -> loseDisk(diskLosses.claim(victim), diskLosses::rollBack);
             case EMPTY_DISK ->
                 loseDisk(
                         diskLosses.claim(victim),
@@ -248,7 +248,7 @@ final class Injector {
             alone.heal();
             resume.run();
             cut(SimulatedNetwork.around(sleeper, companion));
-            if (dice.chance(0.5) && wasFounded && companion.equals(diskLosses.claimForHiddenHarm(companion))) {
+            if (dice.chance(0.5) && wasFounded && companion.equals(diskLosses.claim(companion))) {
                 companion.crash();
                 diskLosses.loseData(companion, () -> companion.drive().disk().restore(beforeElection));
                 companion.start();

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Only A, B and C have two confirmed calls, and B and C then forget them. Random seeds never roll back two disks of five. */
+/** Only A, B and C have two confirmed calls, and B and C then forget them. */
 class OldPairsOfFiveStoriesTest extends Story {
     enum Folder {
         SNAPSHOT,

@@ -4,10 +4,13 @@ import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.fault.StaleWords;
+import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,13 +22,52 @@ class SilentVoterStoriesTest extends Story {
         return new Setup(5).groups(1, 5).keepFiveReplicas();
     }
 
-    @Test
-    void aPowerCutAfterWhichThePrimaryStaysDownMendsItself() {
+    /** Two of the four could have lost writes that only the fifth still has. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAPowerCutTheNodeThatStaysDownIsWaitedFor(boolean comesBack) {
         add(3);
         cluster.members().forEach(Machine::cutPower);
-        cluster.members().stream().skip(1).forEach(Machine::start);
+        List<Machine> back = cluster.members().stream().skip(1).toList();
+        back.forEach(Machine::start);
 
-        assertReturns(send(ADD), 4);
+        Answer add = send(ADD);
+        assertNoAnswerFor(20 * SECOND, add);
+        assertThat(cluster.health().stuckGroups())
+                .hasSameSizeAs(cluster.newestMap().groups())
+                .allMatch(stuck -> stuck.advice().contains("trust-disk")
+                        && stuck.waitingFor().contains(a.id()));
+
+        if (comesBack) {
+            a.start();
+        } else {
+            assertThat(back).allMatch(cluster.operator()::trustDisk);
+        }
+        assertReturns(add, 4);
+    }
+
+    @Test
+    void soItIsIfTwoOfTheOthersHaveMissedASplit() {
+        add(3);
+        List<Machine> behind = cluster.members().subList(3, 5);
+        behind.forEach(Machine::crash);
+        a.running()
+                .execute(() -> a.running().node().replicas().stream()
+                        .filter(held -> held.id == GROUP)
+                        .forEach(held -> held.split(Slots.COUNT / 2)));
+        within(20 * SECOND, () -> groupOfObjects() != GROUP);
+        add(1);
+        cluster.members().forEach(Machine::cutPower);
+        List<Machine> back = cluster.members().stream().skip(1).toList();
+        back.forEach(Machine::start);
+
+        Answer add = send(ADD);
+        assertNoAnswerFor(20 * SECOND, add);
+        assertThat(cluster.health().stuckGroups())
+                .anyMatch(stuck -> stuck.advice().contains("trust-disk"));
+
+        assertThat(back).allMatch(cluster.operator()::trustDisk);
+        assertReturns(add, 5);
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelResult;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +58,7 @@ class TwoWrongOfFiveStoriesTest extends Story {
         assertThatTheOriginalWaitsBesideAAndAnOldC();
     }
 
-    /** Clones of whole disks pass for reboots, and count without A. Neither original has met the other's clone. */
+    /** Clones of whole disks that the operator has vouched for count without A. Neither original has met the other's clone. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void twoFoldersLeftBehindTogetherDoNotLetEachOtherIn(boolean areTheOthersInReach) {
@@ -67,6 +68,11 @@ class TwoWrongOfFiveStoriesTest extends Story {
         originals.forEach(Machine::abandon);
         List<Machine> clones = originals.stream().map(this::cloneDiskOf).toList();
         clones.forEach(Machine::start);
+        world.runFor(10 * SECOND);
+        assertThat(clones).allMatch(clone -> replicaOn(clone).recovering());
+        clones.stream()
+                .map(Machine::running)
+                .forEach(clone -> clone.execute(() -> clone.node().trustDisk(Set.of(a.id()))));
         clones.forEach(this::untilItCounts);
         assertReturns(clientOnlyOf(d).call(ADD), 2);
 
@@ -146,6 +152,27 @@ class TwoWrongOfFiveStoriesTest extends Story {
         b.start();
 
         assertReturns(send(ADD), 2);
+    }
+
+    /** The copy and the snapshot confirmed a call with A alone. To the four, it looks like a power cut. */
+    @Test
+    void theOriginalOfACopyThatUsedItsTicketDoesNotCountBesideASnapshot() {
+        List.of(d, e).forEach(Machine::crash);
+        add(1);
+        stopCleanly(b);
+        b.abandon();
+        MemoryDisk.Copy old = c.drive().disk().copy();
+        Machine copy = cluster.copyToNewMachine(b);
+        copy.start();
+        assertReturns(clientOnlyOf(a).call(ADD), 2);
+
+        copy.abandon();
+        List.of(a, c).forEach(Machine::cutPower);
+        c.drive().disk().restoreSnapshot(old);
+        b.comeOutOfRetirement();
+        List.of(c, d, e).forEach(Machine::start);
+
+        assertNoAnswerFor(10 * SECOND, clientOnlyOf(d).call(GET));
     }
 
     @Test
