@@ -82,6 +82,40 @@ def test_classes_and_parameters_keep_their_types(classes, tmp_path):
     assert isinstance(load(tmp_path / "model").max_samples, float)
 
 
+def test_labels_that_are_numpys_strings_of_any_length_are_saved(tmp_path):
+    X, y = numpy.arange(80.0)[:, None], numpy.array(["é", "oak"], numpy.dtypes.StringDType()).repeat(40)
+    RandomForestClassifier(5, bootstrap=False).fit(X, y).save(tmp_path / "model")
+    assert load(tmp_path / "model").predict(X).tolist() == y.tolist()
+
+
+def test_a_subclass_with_parameters_of_its_own_is_saved_as_the_class_that_it_extends(tmp_path):
+    class Stumps(RandomForestRegressor):
+        def __init__(self, note="mine"):
+            super().__init__(3, max_depth=1)
+            self.note = note
+
+    Stumps().fit([[0], [1]], [0, 1]).save(tmp_path / "model")
+    assert load(tmp_path / "model").get_params() == RandomForestRegressor(3, max_depth=1).get_params()
+
+
+@pytest.mark.parametrize("cause", ["a foreign tree", "a head that cannot be read", "a damaged write"])
+def test_a_model_that_would_not_load_replaces_no_other(tmp_path, monkeypatch, cause):
+    classifier().save(tmp_path / "model")
+    model, parts_of = RandomForestRegressor(2).fit([[0], [1]], [0, 1]), saving._parts_of
+    with monkeypatch.context() as patch:
+        if cause == "a foreign tree":
+            model.estimators_ = RandomForestRegressor(2, bootstrap=False).fit([[0, 0], [0, 1]], [0, 1]).estimators_
+        elif cause == "a damaged write":
+            patch.setattr(saving, "_parts_of", lambda *own: (part[:-1] + b"?" for part in parts_of(*own)))
+        else:
+            model = classifier(1)
+            patch.setattr(saving, "array_as_json", lambda _: {"dtype": "<U1", "values": [["a"], []]})
+        with pytest.raises(ValueError, match=r"does not exist|could not be loaded again"):
+            model.save(tmp_path / "model")
+    assert os.listdir(tmp_path) == ["model"]
+    assert_same(classifier(), load(tmp_path / "model"), sales(50))
+
+
 def test_parameters_that_are_code_are_left_out(tmp_path):
     X = numpy.arange(80.0)[:, None]
     model = RandomForestRegressor(30, random_state=numpy.random.RandomState(0), oob_score=lambda *_: numpy.nan)

@@ -42,8 +42,8 @@ class Block(NamedTuple):
     sha256: str
 
 
-def save(url: object, forest: Forest, estimator: dict[str, Any]) -> None:
-    """`estimator` is whatever else the model has, as JSON can hold it."""
+def save(url: object, forest: Forest, estimator: dict[str, Any], load: Callable[[Saved], object]) -> None:
+    """`estimator` is whatever else the model has, as JSON can hold it. The file takes its place only if it loads."""
     url = url_in(url, "a model's place")
     with naming(url):
         place = Place.of(url)
@@ -51,6 +51,10 @@ def save(url: object, forest: Forest, estimator: dict[str, Any]) -> None:
 
         def write() -> None:
             draft.write(_parts_of(forest, estimator))
+            try:
+                load(Saved(url, draft))
+            except (TypeError, ValueError) as error:
+                raise ValueError(f"the model is not saved, since it could not be loaded again: {error}") from None
             draft.replace(place)
             place.parent.sync()
 
@@ -74,7 +78,12 @@ def _parts_of(forest: Forest, estimator: dict[str, Any]) -> Iterator[bytes]:
     def packed() -> Iterator[tuple[bytes, int, str]]:
         for batch in outline.batches:
             yield _packed(_as_json([_ranks_as_json(*own) for own in sorted(batch.categories.items())]))
-        yield from forest.map(lambda _, tree: _packed(tree.to_bytes()))
+        yield from forest.map(packed_tree)
+
+    def packed_tree(_: int, tree: Tree) -> tuple[bytes, int, str]:
+        data = tree.to_bytes()
+        Tree.from_bytes(data, outline.feature_count, outline.width)  # A loaded model checks a tree only at its use.
+        return _packed(data)
 
     yield _START.pack(_MAGIC, VERSION)
     start = _START.size
@@ -99,10 +108,10 @@ def _parts_of(forest: Forest, estimator: dict[str, Any]) -> Iterator[bytes]:
 class Saved:
     """A model's file, all of which has been checked."""
 
-    def __init__(self, url: object) -> None:
+    def __init__(self, url: object, draft: Place | None = None) -> None:
         self._url = url_in(url, "a model's place")
         with naming(self._url):
-            self._place = Place.of(self._url)
+            self._place = draft or Place.of(self._url)
             if not (details := _patiently(self._place, "looking for it", self._place.details)):
                 raise FileNotFoundError
             if details["type"] == "directory":
@@ -160,7 +169,8 @@ class Saved:
 
 def array_as_json(array: Array) -> dict[str, Any]:
     plain = array.astype(numpy.int64) if array.dtype.kind in "mM" else array
-    return {"dtype": array.dtype.str, "values": plain.tolist()}
+    # NumPy cannot parse the name of its strings of any length, and NumPy 1 lacks them.
+    return {"dtype": "|O" if array.dtype.kind == "T" else array.dtype.str, "values": plain.tolist()}
 
 
 def array_from_json(saved: dict[str, Any]) -> Array:

@@ -146,7 +146,7 @@ class _Forest(ScoredOutOfBag, Serving):
         return forest
 
     def _unfitted(self) -> Any:
-        given = {name: value for name, value in self.get_params(deep=False).items() if name not in _OWN_PARAMETERS}
+        given = {name: value for name, value in self._parameters().items() if name not in _OWN_PARAMETERS}
         if self.max_features == "default":
             del given["max_features"]
         return self._plain(**given)
@@ -179,7 +179,7 @@ class _Forest(ScoredOutOfBag, Serving):
         all_seeds = check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators)
         seeds = tuple(all_seeds[len(earlier.trees) :].tolist())
         parameters = {
-            **self.get_params(deep=False),
+            **self._parameters(),
             "run": None,
             "n_jobs": None,
             "random_state": None,

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from functools import partial
 from itertools import groupby
 from numbers import Integral
-from typing import Any, Callable
+from typing import TYPE_CHECKING, Any, Callable
 
 import joblib
 import numpy
@@ -23,6 +23,9 @@ from .._model.forest import Batch, Forest, Outline
 from .._model.groves import leaves_of, means_of
 from .._run.run import Run
 from . import _trees
+
+if TYPE_CHECKING:
+    from .._model.saving import Saved
 
 #: Beside the features, the classes and the trees. JSON must be able to hold them.
 _SAVED = ("growth_", "oob_score_")
@@ -71,11 +74,11 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         """Writes one file, which `muster.sklearn.load` reads. It replaces an earlier file only once it is whole."""
         from .._model.saving import save
 
-        forest = self._forest()
-        parameters = {name: _as_json(name, value) for name, value in self.get_params(deep=False).items()}
-        del parameters["run"]
+        forest, kind = self._forest(), _own_class(self)
+        parameters = {name: _as_json(name, value) for name, value in self._parameters().items() if name != "run"}
         attributes = {name: getattr(self, name) for name in _SAVED if hasattr(self, name)}
-        save(url, forest, {"class": _own_class(self).__name__, "parameters": parameters, "attributes": attributes})
+        estimator = {"class": kind.__name__, "parameters": parameters, "attributes": attributes}
+        save(url, forest, estimator, partial(_model_in, kind=kind, run=None))
 
     @property
     def feature_importances_(self) -> Any:
@@ -96,6 +99,10 @@ class Serving(BaseEstimator):  # type: ignore[misc]
             if "estimators_" in state:
                 state["_batches"] = [Batch(len(state["estimators_"]), {})]
         super().__setstate__(state)
+
+    def _parameters(self) -> dict[str, Any]:
+        """Those of Muster's own class. A user's subclass may have others."""
+        return {name: getattr(self, name) for name in _own_class(self)._get_param_names()}
 
     def _means(self, X: Any) -> Array:
         return self._walked(means_of, X)
@@ -170,10 +177,15 @@ def loaded(url: str | os.PathLike[str], run: Run | None, classes: Sequence[Any])
     from .._model.saving import Saved
 
     saved = Saved(url)
-    own, outline = saved.estimator, saved.outline
+    own = saved.estimator
     kind = next((kind for kind in classes if kind.__name__ == own["class"]), None)
     if kind is None or own["parameters"].keys() - kind().get_params().keys():
         raise ValueError(f"{url}: it holds a {own['class']} of a later release of Muster")
+    return _model_in(saved, kind, run)
+
+
+def _model_in(saved: Saved, kind: Any, run: Run | None) -> Any:
+    own, outline = saved.estimator, saved.outline
     model = kind(**{name: _from_json(value) for name, value in own["parameters"].items()}, run=run)
     model._own_run()
     vars(model).update({name: own["attributes"][name] for name in _SAVED if name in own["attributes"]})
@@ -193,7 +205,7 @@ def names_of(X: Any) -> list[str]:
     return names if all(isinstance(name, str) for name in names) else []
 
 
-def _own_class(model: Any) -> type:
+def _own_class(model: Any) -> Any:
     """A user's subclass is saved as the class that it extends."""
     return next(kind for kind in type(model).__mro__ if kind.__module__.startswith(f"{__package__}."))
 
@@ -214,5 +226,5 @@ def _from_json(value: Any) -> Any:
 
     if not isinstance(value, dict):
         return value
-    keys = (array_from_json(key)[0] for key in value["keys"])
-    return dict(zip((key if key.dtype.kind in "mM" else key.item() for key in keys), value["values"]))
+    keys = map(array_from_json, value["keys"])
+    return dict(zip((key[0] if key.dtype.kind in "mM" else key.item() for key in keys), value["values"]))
