@@ -93,10 +93,11 @@ def test_a_workers_memory_is_a_positive_number(size):
 @pytest.mark.parametrize("ending", [muster.Run.close, muster.Run.cancel])
 def test_a_jobs_leftovers_go_when_its_run_ends(tmp_path, ending):
     night = muster.Run(uuid.uuid4().hex, 0)
-    storage.write(f"{tmp_path}/job", "part", memoryview(b"rows"))
-    assert storage.read(f"{tmp_path}/job", "part", 1, 3) == b"ow"
+    folder = f"{storage.folder_in(str(tmp_path), night.client)}-job"
+    storage.write(folder, "part", memoryview(b"rows"))
+    assert storage.read(folder, "part", 1, 3) == b"ow"
     night.client.map("totals").set("root", 1)
-    night._board.leftovers.set("job", [night._driver, f"{tmp_path}/job", ["totals"]])
+    night._board.leftovers.set("job", [night._driver, folder, ["totals"]])
     ending(night)
     assert not list(tmp_path.iterdir())
     if ending is muster.Run.close:

@@ -151,9 +151,9 @@ def test_a_cancelled_run_leaves_no_folder(run, scratch):
 
 
 def test_folders_that_no_driver_came_back_to_are_removed_after_a_week(scratch):
-    old, recent = Path(shelf.new_folder()), Path(shelf.new_folder())
+    old, recent = Path(shelf.new_folder("a")), Path(shelf.new_folder("b"))
     os.utime(old, (0, time.time() - 8 * 24 * 3600))
-    assert {Path(shelf.new_folder()), recent} == set(scratch.iterdir())
+    assert {Path(shelf.new_folder("c")), recent} == set(scratch.iterdir())
 
 
 def test_workers_need_neither_scikit_learn_nor_scipy(run, tmp_path, monkeypatch):

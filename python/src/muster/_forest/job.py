@@ -23,6 +23,7 @@ from .._objects import Map
 from .._release import RELEASE
 from .._run.board import last_of_generation, patiently, quota_of, usage_of
 from .._run.run import Run
+from .._run.storage import is_own, mark_of
 from .._run.threads import map_on_threads
 from .crew import Crew, has_no_answer
 from .holders import OVER, do_as_holder, levels_of, results_after_merging
@@ -232,7 +233,10 @@ class Job(Staff):
         record = entry and patiently(self.client.map(entry[2][0]).get, RECORD)
         if not record:
             return False
-        self._use(Place(*record[0]), record[1], entry[2])
+        if (place := Place(*record[0])).folder and not is_own(place.folder, self.client):
+            self._delete_maps(entry[2])  # The run is a restored copy, and the original may still be at work there.
+            return False
+        self._use(place, record[1], entry[2])
         can_reach = not self.place.is_temporary or Crew(self._run).local_cores > 0
         if can_reach and self.shelf.is_intact():
             return True
@@ -242,7 +246,7 @@ class Job(Staff):
     def _create(self) -> None:
         run, number = self._run, uuid.uuid4().hex[:12]  # A set is done only once, and an equal forest may follow.
         is_temporary = run._folder is None and Crew(run).local_cores > 0
-        folder = new_folder() if is_temporary else run._folder and f"{run._folder}-forest-{number}"
+        folder = new_folder(mark_of(self.client)) if is_temporary else run._folder and f"{run._folder}-forest-{number}"
         self._use(place := Place(f"run/forest/{number}", folder, is_temporary), Crew(run).expected_size, [place.name])
         self.own_maps(place.maps_of_shelf)
         self.shelf.prepare()
@@ -313,11 +317,14 @@ class Job(Staff):
         self._run.executor._require_latest()  # A successor carries on with these objects.
         self._dismiss()
         self._abort_unfinished("the forest has failed")
-        patiently(self.map.delete)  # First, so that late workers clear up after themselves.
-        map_on_threads("muster-forest", THREADS, lambda name: patiently(self.client.map(name).delete), self._maps[1:])
+        self._delete_maps(self._maps)
         self._transfers.close(WRITES_GRACE_SECONDS)
         self.shelf.clear()
         patiently(self._run._board.leftovers.remove, self._claim[1])
+
+    def _delete_maps(self, names: Sequence[str]) -> None:
+        patiently(self.client.map(names[0]).delete)  # First, so that late workers clear up after themselves.
+        map_on_threads("muster-forest", THREADS, lambda name: patiently(self.client.map(name).delete), names[1:])
 
 
 def _room_of(client: Client) -> float:

@@ -244,13 +244,14 @@ class Place(NamedTuple):
     def shelf(self, client: Client) -> SharedShelf:
         if self.folder is None:
             return ClusterShelf(client, self.maps_of_shelf)
+        storage.require_own(self.folder, client)
         return (FolderShelf if self.is_temporary else StorageShelf)(self.folder)
 
 
-def new_folder() -> str:
+def new_folder(mark: str) -> str:
     """Also removes those of forests that no driver has come back to."""
     for folder in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*"):
         with suppress(OSError):
             if folder.stat().st_mtime < time.time() - _ABANDONED_AFTER_SECONDS:
                 shutil.rmtree(folder)
-    return tempfile.mkdtemp(prefix=_PREFIX)
+    return tempfile.mkdtemp(prefix=f"{_PREFIX}{mark}-")

@@ -7,6 +7,7 @@ import threading
 from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any, Callable
 
+from .._client import Client
 from .._errors import DidNotHappenError, Status
 from . import storage
 from .board import Board, capacity_of, last_of_generation, patiently, persistently, quota_of, without_deadline
@@ -41,6 +42,8 @@ class Store:
     def write(self, digest: str, data: memoryview) -> None:
         """Writes all or nothing. Writers that waited for room with a part written could wait for each other."""
         name = digest + self._suffix
+        if self.folder:
+            storage.require_own(self.folder, self._board.client)
         # Listed first, so that what a killed writer leaves is cleared too.
         persistently(self._board.data.set, name, [len(data), self.folder, self._last_reader])
         try:
@@ -93,7 +96,7 @@ def clear_before(board: Board, driver: int) -> None:
     for job, (last_reader, folder, maps) in patiently(board.leftovers.all).items():
         if last_reader < driver:
             if folder:
-                _delete_files(storage.delete_folder, folder)
+                delete_own(board.client, folder)
             for name in maps:
                 patiently(without_deadline(board.client).map(name).delete)
             patiently(board.leftovers.remove, job)
@@ -114,16 +117,20 @@ def _listed(board: Board) -> Iterator[tuple[str, Any]]:
         after = list(entries)[-1]
 
 
-def _delete_files(delete: Callable[..., None], *place: str) -> None:
+def delete_own(client: Client, folder: str, name: str | None = None) -> None:
+    """Deletes a folder or one of its files, unless it is another run's."""
+    if not storage.is_own(folder, client) or "/" in (name or ""):
+        return
     try:
-        delete(*place)
+        storage.delete_folder(folder) if name is None else storage.delete(folder, name)
     except Exception as error:  # An earlier driver's storage may be out of reach for good.
-        logging.getLogger("muster").warning("The run's %s cannot be deleted: %r", place[-1].rpartition("/")[2], error)
+        called = name or folder.rpartition("/")[2]
+        logging.getLogger("muster").warning("The run's %s cannot be deleted: %r", called, error)
 
 
 def _delete(board: Board, name: str, size: int, folder: str | None) -> None:
     if folder:
-        _delete_files(storage.delete, folder, name)
+        delete_own(board.client, folder, name)
     else:
         for start in range(0, size, _PART_BYTES):
             patiently(board.part(name, start // _PART_BYTES).delete)

@@ -27,13 +27,13 @@ from .._record.recorder import Recorder
 from .._release import RELEASE
 from .board import GONE, Board, first_of_generation, follows_unfinished, last_of_generation, patiently
 from .code import current_folders
-from .data import Inputs, Store, clear_before
+from .data import Inputs, Store, clear_before, delete_own
 from .executor import Executor
 from .exits import exit_watch
 from .messages import Setting
 from .pickling import LARGE_BYTES, Shared, SharedPickler
 from .previous_release import PreviousRelease
-from .storage import delete_folder, folder_in
+from .storage import folder_in
 
 _WEEK_SECONDS = 7 * 24 * 3600
 _LONGEST_LIMIT_SECONDS = 1e9
@@ -98,7 +98,7 @@ class Run:
         #: A client in the run's namespace. Names that begin with "run/" are the run's own.
         self.client = Client(cluster, namespace=self.namespace, **settings)
         storage = (os.environ.get("MUSTER_STORAGE") or None) if storage is None else storage
-        self._folder = None if storage is None else folder_in(os.fspath(storage), self.namespace)
+        self._folder = None if storage is None else folder_in(os.fspath(storage), self.client)
         self._board = Board(self.client)
         setting = Setting(
             code=b"",
@@ -198,8 +198,7 @@ class Run:
         finally:
             self._leave()
         for folder in filter(None, folders):
-            with suppress(OSError):  # A worker elsewhere may still be writing there.
-                delete_folder(folder)
+            delete_own(self.client, folder)
 
     def __enter__(self) -> Run:
         self._part_from_program()

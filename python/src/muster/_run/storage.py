@@ -9,17 +9,36 @@ from contextlib import suppress
 from functools import cache
 from typing import Any
 
+from .._client import Client
 from .._namespaces import Namespace
 
 _MOST_ATTEMPTS = 1000
 
 
-def folder_in(url: str, namespace: Namespace) -> str:
+def mark_of(client: Client) -> str:
+    """The name of each of a run's folders has it. A restored copy has another, in any cluster."""
+    settings = client._session.driver().engine.settings
+    cluster_id = settings.cluster_id or client.cluster_id
+    namespace = Namespace(cluster_id or "", settings.namespace_name or "", settings.namespace or 0)
+    return hashlib.sha256(namespace.token.encode()).hexdigest()[:16]
+
+
+def is_own(folder: str, client: Client) -> bool:
+    """A restored copy's objects still name the original's folders, which it may read but never change."""
+    return mark_of(client) in folder.rpartition("/")[2].split("-")
+
+
+def require_own(folder: str, client: Client) -> None:
+    if not is_own(folder, client):
+        raise PermissionError(f"{folder.rpartition('/')[2]} is the folder of the run that this one was restored from")
+
+
+def folder_in(url: str, client: Client) -> str:
     """Only a local path is rewritten, since fsspec's paths leave out the host, the options and the rest of a chain."""
     import fsspec
 
     files, path = fsspec.url_to_fs(url)
-    return f"{path if _is_local(files) else url}/muster-{hashlib.sha256(namespace.token.encode()).hexdigest()[:16]}"
+    return f"{path if _is_local(files) else url}/muster-{mark_of(client)}"
 
 
 def write(folder: str, name: str, data: memoryview) -> None:
