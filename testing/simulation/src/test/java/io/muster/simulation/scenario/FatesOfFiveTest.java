@@ -66,7 +66,9 @@ class FatesOfFiveTest extends Story {
 
     private static Stream<List<Fate>> pairs() {
         return Stream.of(Fate.values())
-                .flatMap(one -> Stream.of(Fate.values()).skip(one.ordinal()).map(other -> List.of(one, other)));
+                .flatMap(one -> Stream.of(Fate.values())
+                        .filter(other -> other.compareTo(one) >= 0)
+                        .map(other -> List.of(one, other)));
     }
 
     private static long wrongAmong(List<Fate> fates) {
