@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.muster</groupId>
   <artifactId>muster-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Muster</name>
   <description>A replicated store of live objects whose calls run exactly once.</description>

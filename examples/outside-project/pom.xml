@@ -10,7 +10,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
   <dependencies>
-    <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>0.7.0</version></dependency>
+    <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>0.8.0</version></dependency>
   </dependencies>
   <build>
     <plugins>

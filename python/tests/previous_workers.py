@@ -12,7 +12,7 @@ from muster._engine import checkpoints
 from muster._engine.procedures import RequestFailedError
 
 driver = muster.Client(sys.argv[1])
-run = driver.namespaces.create("half-done", ttl=3600).token
+run = driver.namespaces.create("half-done", ttl=None).token
 plain = muster.Client(sys.argv[1], namespace=run)
 
 

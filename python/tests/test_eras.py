@@ -4,7 +4,6 @@ import pickle
 import random
 
 import pytest
-import scripted_node
 from scripted_node import scripted
 
 from muster import Client, OutcomeUnknownError, Status
@@ -12,7 +11,7 @@ from muster._engine.checkpoints import Checkpoint
 from muster._engine.eras import Era, EraRange, EraWatch, Question, SeenEras
 from muster._engine.procedures import Procedure
 from muster._wire import frames
-from muster._wire.primitives import Reader, text, varint
+from muster._wire.primitives import Reader, varint
 
 OLD, NEW, OTHER = Era(0, 2, b"aaaa"), Era(0, 3, b"bbbb"), Era(4, 2, b"cccc")
 UNSEEN = Era(0, 2, b"dddd")
@@ -107,7 +106,7 @@ def test_a_checkpoint_is_sent_only_once_the_groups_that_its_run_used_have_been_j
     node.reply(1)
     reach(4, OTHER, 0)
 
-    client.checkpoint(b"1")
+    client.checkpoint(bytes(64 << 10))  # Too long to be sent with a guard.
     check = frames.operation(frames.target("$turns", "ada"), "check-eras", (0, 4))
     reach(0, NEW, 0)
     node.reply()
@@ -130,12 +129,10 @@ def test_a_checkpoint_expects_the_latest_ranges_in_the_slots_that_results_came_f
 
 
 class TestGuardedCheckpoint:
-    """The home is of this release, and the run has had a result from the era OLD."""
+    """The run has had a result from the era OLD."""
 
     @pytest.fixture(autouse=True)
     def begin(self, monkeypatch):
-        body = scripted_node.WELCOME[5:] + text("a:1") + varint(frames.HIGHEST_VERSION)
-        monkeypatch.setattr(scripted_node, "WELCOME", frames.frame(frames.WELCOME, body))
         self.client, self.node = scripted(monkeypatch, name="ada")
         self.client.step("first").counter("trees").add()
         self.reach(OLD, 10)

@@ -101,7 +101,9 @@ def test_importances_make_the_trees_only_once(monkeypatch):
     assert model.feature_importances_.sum() == pytest.approx(1)
 
 
-@pytest.mark.skipif(not os.environ.get("MUSTER_PREVIOUS"), reason="MUSTER_PREVIOUS names no built checkout of 0.6.0")
+@pytest.mark.skipif(
+    not os.environ.get("MUSTER_PREVIOUS"), reason="MUSTER_PREVIOUS is not set: see scripts/previous-release"
+)
 def test_a_pickle_of_the_previous_release_predicts_and_can_be_saved(tmp_path):
     program = """
 import pickle, sys, numpy, muster.sklearn

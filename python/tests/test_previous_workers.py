@@ -1,40 +1,31 @@
 """Named workers that release 0.6.0 left half done, in its own data folder, carry on or are refused."""
 
-import os
+import shutil
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
-from conftest import ROOT, Cluster, command, eventually, fails_with
+from conftest import ROOT, command, eventually, fails_with
 from test_one_process import in_a_fork
 
 import muster
 
-PREVIOUS = os.environ.get("MUSTER_PREVIOUS")
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.skipif(not PREVIOUS, reason="MUSTER_PREVIOUS names no built checkout of 0.6.0"),
-]
+RECORDED = Path(__file__).parent / "half_done_workers"
+#: The folder's own, which no other test uses.
+ADDRESS = "127.12.3.1:15000"
 
 
 @pytest.fixture(scope="module")
 def upgraded(tmp_path_factory):
-    """The settings of a client for the workers' namespace."""
-    cluster, previous = Cluster(tmp_path_factory.mktemp("previous") / "cluster"), Path(PREVIOUS)
-    start = ["local", "start", "--dir", str(cluster.folder)]
-    try:
-        subprocess.run([previous / "muster", *start, "--nodes", "3", "--port", str(cluster.port)], check=True)
-        run = subprocess.check_output(
-            [sys.executable, "-B", ROOT / "python/tests/previous_workers.py", cluster.nodes[0]],
-            env={**os.environ, "PYTHONPATH": str(previous / "python/src")},
-            text=True,
-        )
-        subprocess.run([previous / "muster", "local", "stop", "--dir", cluster.folder], check=True)
-        command(*start)
-        yield {"cluster": cluster.nodes, "namespace": run.strip(), "deadline": 120}
-    finally:
-        command("local", "stop", "--dir", cluster.folder)
+    """The settings of a client for the workers' namespace, in the folder of scripts/record-half-done-workers."""
+    folder = tmp_path_factory.mktemp("previous")
+    shutil.unpack_archive(RECORDED / "0.6.0.zip", folder)
+    with subprocess.Popen([ROOT / "muster", "node", "--data", folder, "--listen", ADDRESS]) as node:
+        try:
+            command("status", "--cluster", ADDRESS, "--wait", "2m")
+            yield {"cluster": ADDRESS, "namespace": (RECORDED / "token.txt").read_text().strip(), "deadline": 120}
+        finally:
+            node.kill()
 
 
 def diverges():

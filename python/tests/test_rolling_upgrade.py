@@ -1,5 +1,6 @@
 """Programs of this release and of the one before it, which MUSTER_PREVIOUS names, in a cluster being upgraded."""
 
+import contextlib
 import json
 import os
 import signal
@@ -43,7 +44,6 @@ with muster.Run(uuid.uuid4().hex, workers=1) as run:
 print(fits)
 """
 
-#: A run needs version 7, so in a mixed cluster this release has only its tasks, leases and checkpoints.
 WORKING = """
 import select, sys, muster
 
@@ -108,47 +108,20 @@ def replace_node(folder, index, release):
     operate("current", "status", "--wait", "2m")
 
 
-def assert_that_version_7_is_refused_at(node):
-    with muster.Client(node, nodes="only-given") as client:
-        jobs = client.queue("jobs")
-        for call in (
-            lambda: jobs.put_all([1]),
-            lambda: jobs.poll_many(1),
-            lambda: client.map("m").get_all([]),
-            lambda: client.team("team", 1).level(0).run(print),
-        ):
-            with pytest.raises(muster.DidNotHappenError, match="`muster upgrade finish`"):
-                call()
-        done = client.counter(name := uuid.uuid4().hex)
-        seen = []  # Tiny tasks finish one by one, so each sees the writes of those before it.
-        tiny = client.tasks(f"{name}/tasks", 5, batch=5, overlap=True)
-        tiny.run(lambda task: (seen.append(done.get()), task.counter(name).add()))
-        assert seen == [0, 1, 2, 3, 4]
-    words = "call", "queue", "jobs", "take-many", "2", "--cluster", node
-    refused = subprocess.run([PROGRAMS["current"], *words], capture_output=True, text=True, check=False)
-    assert "`muster upgrade finish`" in refused.stderr
-
-
 @pytest.mark.slow
-def test_the_previous_release_trains_exact_forests_through_a_whole_upgrade_and_this_one_after_it(old_cluster):
-    with start_python("previous", TRAINING) as previous, start_python("current", WORKING) as working:
+def test_both_releases_train_exact_forests_through_a_whole_upgrade_that_goes_back_once(old_cluster):
+    kinds = ("previous", TRAINING), ("current", TRAINING), ("current", WORKING)
+    with contextlib.ExitStack() as stack:
+        programs = [stack.enter_context(start_python(*kind)) for kind in kinds]
         try:
-            assert (previous.stdout.readline(), working.stdout.readline()) == ("training\n", "working\n")
+            assert [program.stdout.readline() for program in programs] == ["training\n", "training\n", "working\n"]
             for index, release in (0, "current"), (0, "previous"), (0, "current"), (1, "current"), (2, "current"):
-                with pytest.raises(muster.DidNotHappenError, match="upgrade finish"):
-                    muster.Run("night", workers=1)
                 replace_node(old_cluster, index, release)
-                if index == 1:
-                    for node in os.environ["MUSTER_CLUSTER"].split(",")[1:]:  # Of each release.
-                        assert_that_version_7_is_refused_at(node)
-            with pytest.raises(muster.DidNotHappenError, match="upgrade finish"):
-                muster.Run("night", workers=1)
-            operate("current", "upgrade", "finish")
             assert json.loads(operate("current", "status", "--json"))["version"] == 7
-            with start_python("current", TRAINING) as current:
-                assert output_of(current).startswith("training\n")
+            operate("current", "upgrade", "finish")
+            assert json.loads(operate("current", "status", "--json"))["version"] == 8
         finally:
-            rounds = [int(output_of(program)) for program in (previous, working)]
+            rounds = [int(output_of(program)) for program in programs]
     assert min(rounds) > 1
 
 
@@ -156,7 +129,7 @@ def test_the_previous_release_trains_exact_forests_through_a_whole_upgrade_and_t
 @pytest.mark.usefixtures("run")
 def test_a_worker_of_another_release_makes_no_call_and_both_are_named(driver, worker):
     failure, calls_made = output_of(start_python(driver, DRIVER, PACKAGES[worker])).splitlines()
-    releases = {"previous": "0.6.0", "current": muster.__version__}
+    releases = {"previous": "0.7.0", "current": muster.__version__}
     assert f"worker has release {releases[worker]} of Muster, and the driver {releases[driver]}" in failure
     assert calls_made == "0"
 
@@ -167,7 +140,7 @@ import os, sys, time, muster, muster.worker
 def made(size):
     return bytes(size), muster.worker.client().counter("made").add()
 
-with muster.Run(sys.argv[1], workers=1, **({"reuse": True} if hasattr(muster, "__version__") else {})) as run:
+with muster.Run(sys.argv[1], workers=1, reuse=True) as run:
     print(run.client.map("run/states").size(), run.client.map("run/data").size())
     print([run.executor.submit(made, size).result()[1] for size in (1, 400_000)], flush=True)
     if sys.argv[2] == "dies":

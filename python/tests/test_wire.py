@@ -119,7 +119,7 @@ def test_handshake_vectors():
     assert frames.hello(hello["token"]).hex() == hello["hex"]
     expected = welcome["cluster_id"], bytes.fromhex(welcome["id"]), welcome["cluster_time"], welcome["nodes"]
     body = bytes.fromhex(welcome["hex"])[5:]
-    assert frames.read_welcome(Reader(body)) == (*expected, None, 6)
+    assert frames.read_welcome(Reader(body)) == (*expected, None, frames.VERSION)
     assert frames.read_welcome(Reader(body + b"\x03a:1\x07")) == (*expected, "a:1", 7)
 
 

@@ -75,8 +75,7 @@ _SINCE_VERSION_7 = (
     "tasks handover",
 )
 _NEEDS_RAISE = (
-    "{} needs version 7, and the cluster is at version 6: run release 0.7.0 on every node, "
-    "and then `muster upgrade finish`"
+    "{} needs a later version than the cluster's: run release 0.8.0 on every node, and then `muster upgrade finish`"
 )
 #: What a node of release 0.6.0 makes of a team's claim.
 _REFUSAL_OF_TEAM = "claim: HINT must be a vector of longs, not bytes"

@@ -1,3 +1,3 @@
 """This package's release, which `pyproject.toml` reads too."""
 
-RELEASE = "0.7.0"
+RELEASE = "0.8.0"

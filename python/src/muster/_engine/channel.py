@@ -68,8 +68,6 @@ class Channel:
         self.is_indirect = False
         #: Whether the connection before it has echoed its id. A snapshot's clones share that, so just one can hear it.
         self.is_heir = False
-        #: A node of release 0.6.0 knows none of the calls that guard others.
-        self.takes_guards = False
         self.sent_bytes = 0
         self.welcomed_at = 0.0
         self.cluster_time = 0
@@ -203,7 +201,6 @@ class Channel:
             elif frame_type == frames.WELCOME:
                 welcome = frames.read_welcome(reader)
                 self.is_indirect = welcome.sender not in (None, self.address, self.reached_address)
-                self.takes_guards = welcome.highest_version > frames.VERSION
                 keeper.welcomed(self, welcome, now)
             elif frame_type == frames.MOVE_ON:
                 keeper.told_to_move(self, frames.read_nodes(reader) if reader.has_more() else [], now)

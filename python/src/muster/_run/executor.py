@@ -25,7 +25,6 @@ from .intake import Intake
 from .messages import Setting
 from .pickling import Access, CallPickler, Classes, Pickle
 from .plain_calls import PlainCalls
-from .previous_release import PreviousRelease
 from .results import Results
 from .reuse import PureFunction, Reuse
 from .threads import Threads
@@ -80,7 +79,6 @@ class Executor(concurrent.futures.Executor):
         self._first_setting = setting
         #: The code, folders, setting and key of the last call. Threads replace all of it at once.
         self._latest: tuple[Code | None, list[bytes], Setting, str] = None, [], setting, ""
-        self._previous_release = None if setting.has_local_workers and workers else PreviousRelease(board, driver)
         self._callbacks = Threads("muster-callbacks")
         self._equal_works: Counter[str] = Counter()
         self._refusal: BaseException | None = None
@@ -95,10 +93,15 @@ class Executor(concurrent.futures.Executor):
             self._inheritance.take_over()
         self._dispatch = Dispatch(board, driver, workers, self._ledger, inputs, intake, self._break)
         self._collector = Collector(
-            board, driver, setting.call_limit, self._ledger, self._dispatch, results, self._inheritance, self._look_up
+            board,
+            driver,
+            setting.call_limit,
+            self._ledger,
+            self._dispatch,
+            results,
+            self._inheritance,
+            self._require_latest,
         )
-        if self._previous_release is not None:
-            self._dispatch.freeing.run(self._await_previous_release, self._previous_release)
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
 
     def submit(self, function: Callable[..., T], /, *arguments: Any, **keywords: Any) -> Future[T]:
@@ -215,16 +218,6 @@ class Executor(concurrent.futures.Executor):
         broken = BrokenExecutor(f"the run cannot go on: {self._board.reason_for(error)}")
         broken.__cause__ = error
         self._end(broken)
-
-    def _await_previous_release(self, previous: PreviousRelease) -> None:
-        with suppress(MusterError):  # The run is over or full.
-            previous.await_worker()
-
-    def _look_up(self) -> None:
-        """For when no call has ended for a while. Release 0.6.0 leaves no trace in the line."""
-        self._require_latest()
-        if self._previous_release is not None:
-            self._previous_release.require_no_worker()
 
     def _collect(self) -> None:
         try:

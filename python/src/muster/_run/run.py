@@ -32,7 +32,6 @@ from .executor import Executor
 from .exits import exit_watch
 from .messages import Setting
 from .pickling import LARGE_BYTES, Shared, SharedPickler
-from .previous_release import PreviousRelease
 from .storage import folder_in
 
 _WEEK_SECONDS = 7 * 24 * 3600
@@ -256,7 +255,7 @@ class Run:
             self.client.close()
             if error.status is not Status.NO_SUCH_METHOD:
                 raise
-            advice = f"muster.Run needs a cluster at version 7: run release {RELEASE} on every node"
+            advice = f"muster.Run needs a cluster at version 7 or later: run release {RELEASE} on every node"
             raise DidNotHappenError(error.status, f"{advice}, and then `muster upgrade finish`") from None
 
     def _take_over(self, driver: int, previous: int, call_limit: float = math.inf, duplicates: bool = False) -> int:
@@ -268,7 +267,6 @@ class Run:
             if error.status is not Status.ABORTED:  # Or a later driver has done so already.
                 raise
         if previous:
-            PreviousRelease(self._board, previous).clear()
             self._board.clear_before(driver)
             clear_before(self._board, driver)
         return collected

@@ -13,7 +13,6 @@ from .._errors import MusterError, Status
 from .attempts import Attempts, own_name
 from .board import GONE, Board, patiently
 from .line import NO_TIME, UNKNOWN, Progress, Wish, whole_millis
-from .previous_release import PreviousRelease
 from .shift import RunCancelled, Shift
 from .watch import Watch
 from .worker_state import WorkerState
@@ -102,11 +101,11 @@ class Worker(WorkerState):
         return True
 
     def _awaits_driver(self, idle_seconds: float) -> bool:
-        """The latest driver may be yet to open the line, or be of the release that has none."""
+        """The latest driver may be yet to open the line."""
         served = self.attempts
         if not self._follow_driver():
             return False
-        if self.attempts is not served or PreviousRelease(self.board, served.driver).refuse_call():
+        if self.attempts is not served:
             self._idle_since = time.monotonic()
             return True
         idle_for = time.monotonic() - self._idle_since

@@ -52,8 +52,8 @@ class ImportGuard:
 
 
 def release_of(code_key: str) -> str:
-    """Of whoever made the key. Release 0.6.0 gave none."""
-    return code_key.rpartition("-")[0] or "0.6.0"
+    """Of whoever made the key."""
+    return code_key.rpartition("-")[0]
 
 
 def other_release_error(workers: str, drivers: str) -> RuntimeError:

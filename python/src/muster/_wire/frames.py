@@ -10,8 +10,8 @@ from . import values
 from .primitives import BYTE, MalformedError, Reader, name, text, varint
 
 #: The hello begins with the version that nodes of the previous release demand, and ends with the highest spoken.
-VERSION = 6
-HIGHEST_VERSION = 7
+VERSION = 7
+HIGHEST_VERSION = 8
 MAX_TOKEN_BYTES = 4080
 DEFAULT_NAMESPACE = 0
 NO_WAIT_LIMIT = -1

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.ScriptedCluster.Received;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
-import io.muster.protocol.Versions;
 import io.muster.protocol.eras.Era;
 import io.muster.protocol.eras.EraRange;
 import java.util.List;
@@ -23,17 +22,8 @@ class GuardedCheckpointTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
 
     @Test
-    void aHomeOfThePreviousReleaseIsAskedBeforeTheStoreIsSent() {
-        CompletableFuture<?> saved = checkpoint();
-
-        sent("check-eras").answer(true);
-        sent("store").answer(true);
-        assertThat(saved).isCompleted();
-    }
-
-    @Test
     void eachCopyIsGuardedUntilTheGuardHasPassed() {
-        CompletableFuture<?> saved = checkpointAtNewHome();
+        CompletableFuture<?> saved = checkpoint();
 
         reconnect(sent("expect-eras", "store"));
         Received guard = sent("expect-eras", "store");
@@ -47,7 +37,7 @@ class GuardedCheckpointTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRefusalThatNamesNoErasIsNoCheckAndSaysNothingOfEarlierCopies(boolean wasSentBefore) {
-        CompletableFuture<?> saved = checkpointAtNewHome();
+        CompletableFuture<?> saved = checkpoint();
         if (wasSentBefore) {
             reconnect(sent("expect-eras", "store"));
         }
@@ -60,14 +50,6 @@ class GuardedCheckpointTest {
         } else {
             assertDidNotHappen(saved, Status.DENIED);
         }
-    }
-
-    private CompletableFuture<?> checkpointAtNewHome() {
-        byte[] old = NodeFrames.welcomeFrom("a:1", "home", List.of("a:1"));
-        int head = Integer.BYTES + 1;
-        cluster.backends = List.of(NodeFrames.frame(
-                Frames.WELCOME, out -> out.raw(old, head, old.length - head).varint(Versions.CURRENT)));
-        return checkpoint();
     }
 
     private CompletableFuture<?> checkpoint() {

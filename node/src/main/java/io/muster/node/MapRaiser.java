@@ -5,7 +5,6 @@ import io.muster.node.route.SystemCalls;
 import io.muster.placement.directory.Directory;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
-import io.muster.protocol.Versions;
 import java.util.List;
 
 /** Asks the directory to raise the version in the cluster map. Whoever wants that looks at the map, and asks again. */
@@ -22,8 +21,8 @@ final class MapRaiser {
     }
 
     /** It has no effect if any member's entry has changed since that roster. */
-    void ask(long roster) {
-        List<?> arguments = List.of(Versions.CURRENT, roster);
+    void ask(int toVersion, long roster) {
+        List<?> arguments = List.of(toVersion, roster);
         calls.call(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, Directory.RAISE, arguments, true, _ -> {});
     }
 
@@ -33,7 +32,7 @@ final class MapRaiser {
             mayAskAt = now + REPEAT_MILLIS;
         } else if (now >= mayAskAt) {
             mayAskAt = now + REPEAT_MILLIS;
-            ask(map.header().rosterVersion());
+            ask(version.number(), map.header().rosterVersion());
         }
     }
 }

@@ -40,6 +40,9 @@ record NodeMethods(Node node, Replicas groups) {
             UpgradeStep.RAISE,
             "finish an upgrade");
 
+    private static final byte[] OTHER_COMMAND = Status.DENIED.result("this node runs release "
+            + Versions.releaseOf(Versions.CURRENT) + ", so use that release's `muster upgrade finish`");
+
     byte[] answer(byte[] bytes, Role role) {
         try {
             return answer(new CallView().wrap(bytes, 0, bytes.length), role);
@@ -67,10 +70,7 @@ record NodeMethods(Node node, Replicas groups) {
             case "backup-done" -> noteBackup(call.arguments());
             case "trust-disk" -> trustDisk(call.arguments());
             case "may-join" -> mayJoin(call.arguments());
-            case UpgradeStep.PIN -> {
-                node.version().pin();
-                yield Values.result(null);
-            }
+            case UpgradeStep.PIN -> pin(call.arguments());
             case UpgradeStep.RAISE -> raise(call.arguments());
             case "let-join" -> {
                 groups.folder.stayAlone(false);
@@ -88,20 +88,35 @@ record NodeMethods(Node node, Replicas groups) {
         return free * Math.max(map.replicas(), map.members().size()) / map.replicas();
     }
 
-    /** A node gives its highest version, unless it is of the previous release. */
+    /** A node gives its highest version. */
     private byte[] mayJoin(ByteReader arguments) {
         if (groups.folder.staysAlone()) {
             return Status.FAILED.result("its node runs with --stays-alone. To grow, start that node without the"
                     + " flag, and delete all snapshots of its disk");
-        } else if (!arguments.hasMore() && node.version().leastOfPeers() > Versions.PREVIOUS) {
+        } else if (versionIn(arguments) < node.version().leastOfPeers()) {
             return Status.FAILED.result(Versions.REFUSAL_OF_PREVIOUS_RELEASE);
         }
         return Values.result(null);
     }
 
+    /** An earlier release's command names no version, and takes nodes of that release for ready. */
+    private byte[] pin(ByteReader arguments) {
+        if (versionIn(arguments) != Versions.CURRENT) {
+            return OTHER_COMMAND;
+        }
+        node.version().pin();
+        return Values.result(null);
+    }
+
+    private static long versionIn(ByteReader arguments) {
+        return arguments.hasMore() && Values.readFlat(arguments) instanceof Long version ? version : 0;
+    }
+
     private byte[] raise(ByteReader arguments) {
         if (!arguments.hasMore() || !(Values.readFlat(arguments) instanceof Long roster)) {
             throw new MalformedException("raise takes the version of the roster whose members are all pinned");
+        } else if (versionIn(arguments) != Versions.CURRENT) {
+            return OTHER_COMMAND;
         } else if (!node.version().isPinned()) {
             return Status.FAILED.result("this node is not pinned: use `muster upgrade finish`");
         }

@@ -11,6 +11,7 @@ import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Versions;
 import io.muster.state.api.GroupState;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +128,7 @@ record RelayGateway(
 
     @Override
     public boolean needsRaise(CallView call) {
-        return !version.isRaised() && states.versionNeededBy(call) > version.number();
+        return !version.isAtLeast(Versions.CURRENT) && states.versionNeededBy(call) > version.number();
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
+import io.muster.protocol.Versions;
 import io.muster.state.api.SlowRound;
 import io.muster.state.namespace.EndedRounds;
 import java.util.Collection;
@@ -151,7 +152,7 @@ final class RoundReporter {
                 .filter(node -> troubles.wasDown(node, round.beganAt(), round.endedAt()))
                 .count();
         // If this node was away alone, the others served the group meanwhile. Under version 6 they do not say.
-        boolean countsAbsence = 2 * down > voters.size() || !version.isRaised();
+        boolean countsAbsence = 2 * down > voters.size() || !version.isAtLeast(Versions.VERSION_7);
         return Math.min(
                 round.causes().outageMillis(),
                 outages.millisBetween(group, round.beganAt(), round.endedAt(), countsAbsence));

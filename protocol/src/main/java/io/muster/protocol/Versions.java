@@ -2,11 +2,17 @@ package io.muster.protocol;
 
 /** The versions of the protocols and formats, which rise together, and what is said when two ends differ in them. */
 public final class Versions {
-    /** This release's. A cluster begins at it, or is raised to it. */
-    public static final int CURRENT = 7;
+    /** The oldest at which a cluster serves. Its nodes and clients are refused, but its folders open in place. */
+    public static final int VERSION_6 = 6;
 
-    /** The one earlier version that is served. Older ones are only read from disks and backups. */
-    public static final int PREVIOUS = 6;
+    public static final int VERSION_7 = 7;
+    public static final int VERSION_8 = 8;
+
+    /** This release's. A cluster begins at it, or is raised to it. Code that means one version for good names that instead. */
+    public static final int CURRENT = VERSION_8;
+
+    /** That of the one earlier release whose nodes and clients are served. */
+    public static final int PREVIOUS = VERSION_7;
 
     /** What a pinned node says of a node of the previous release. */
     public static final String REFUSAL_OF_PREVIOUS_RELEASE =
@@ -22,10 +28,10 @@ public final class Versions {
         return "0." + version + ".0";
     }
 
-    /** Why a cluster that has yet to be raised refuses something. */
+    /** Why a cluster that has yet to be raised refuses something. It changes with each release, so no group may record it. */
     public static String needsRaise(String what) {
-        return what + " needs version " + CURRENT + ", and the cluster is at version " + PREVIOUS + ": run release "
-                + releaseOf(CURRENT) + " on every node, and then `muster upgrade finish`";
+        return what + " needs a later version than the cluster's: run release " + releaseOf(CURRENT)
+                + " on every node, and then `muster upgrade finish`";
     }
 
     public static String mismatch(long nodeVersion, long clientVersion) {

@@ -117,7 +117,7 @@ final class RaftState {
      * again. The one that was not asked may still count on the earlier life's word, and only the others can tell it not to.
      */
     boolean sharesWatermarks() {
-        return (log.membership().seats() > 3 || committedMembership().seats() > 3) && host.isRaised();
+        return (log.membership().seats() > 3 || committedMembership().seats() > 3) && host.hasWatermarksOfFive();
     }
 
     void sendWithWatermarks(int node, RaftMessage message) {

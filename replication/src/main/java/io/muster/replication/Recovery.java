@@ -253,7 +253,7 @@ final class Recovery {
      */
     private boolean canSpareTheSilent() {
         Predicate<RecoveryResponse> counts = response -> response.standing().isIntact() && isFromOneOfFive(response);
-        return state.host.isRaised()
+        return state.host.hasWatermarksOfFive()
                 && silentWitnesses().size() == 1
                 && state.host.mayRecoverUnaided(false)
                 && memberships()
@@ -273,7 +273,7 @@ final class Recovery {
      * folder, so with such a one it takes one answer more.
      */
     private boolean wouldHaveHeardOfACopy() {
-        return !state.host.isRaised()
+        return !state.host.hasWatermarksOfFive()
                 || memberships().allMatch(membership -> {
                     long trusted = countAnswers(membership, response -> response.standing() == Trust.TRUSTED);
                     long notLost = countAnswers(membership, response -> response.standing() != Trust.LOST);

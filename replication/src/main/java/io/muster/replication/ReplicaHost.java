@@ -21,8 +21,8 @@ public interface ReplicaHost {
      */
     void sendWithWatermarks(int node, RaftMessage message, Set<Integer> nodes);
 
-    /** Whether the cluster is at version 7, so that every voter of five sends watermarks with its word. */
-    boolean isRaised();
+    /** Whether the cluster is at version 7 or later, so that every voter of five sends watermarks with its word. */
+    boolean hasWatermarksOfFive();
 
     /** The same as {@link #send}, by a way that other messages may overtake, so that other groups' small entries need not wait for these. */
     default void sendAsBulk(int node, RaftMessage.Append append) {

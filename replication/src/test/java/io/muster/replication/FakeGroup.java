@@ -221,7 +221,7 @@ final class FakeGroup {
         }
 
         @Override
-        public boolean isRaised() {
+        public boolean hasWatermarksOfFive() {
             return true;
         }
 

@@ -65,7 +65,7 @@ class LinksTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6, 6, true", "6, 7, true", "7, 6, false", "7, 7, true"})
+    @CsvSource({"7, 7, true", "7, 8, true", "8, 7, false", "8, 8, true"})
     void aPinnedNodeRefusesPeersOfThePreviousRelease(int least, int peersHighest, boolean isAnswered) throws Exception {
         Endpoint ada = node(0, ROOMY);
         ada.leastVersion = least;
@@ -77,8 +77,23 @@ class LinksTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6,", "6, 7", "7,", "7, 8"})
+    @CsvSource({"6, 7", "7,", "7, 8", "8, 9"})
     void aWelcomeEchoesTheVersionThatTheHelloBeganWith(int greeted, Integer highest) throws Exception {
+        ByteReader welcome = new ByteReader(answerToHello(greeted, highest));
+
+        assertThat(welcome.u8()).isEqualTo(Frames.WELCOME);
+        assertThat(welcome.varint()).isEqualTo(greeted);
+    }
+
+    @Test
+    void aClientOfVersion6IsRefusedWithBothVersions() throws Exception {
+        assertThat(answerToHello(6, null))
+                .startsWith(Frames.GOODBYE)
+                .asString()
+                .contains("version 8", "version 6", "upgrade the client");
+    }
+
+    private byte[] answerToHello(int greeted, Integer highest) throws Exception {
         ByteWriter hello = new ByteWriter();
         int begun = Frames.begin(hello, Frames.HELLO);
         hello.i32(Frames.MAGIC).varint(greeted).text("");
@@ -88,10 +103,7 @@ class LinksTest {
         hello.endSection(begun);
         Socket client = connect(node(0, ROOMY));
         client.getOutputStream().write(hello.toArray());
-
-        ByteReader welcome = new ByteReader(nextFrame(client));
-        assertThat(welcome.u8()).isEqualTo(Frames.WELCOME);
-        assertThat(welcome.varint()).isEqualTo(greeted);
+        return nextFrame(client);
     }
 
     @Test

@@ -95,7 +95,7 @@ public interface Store {
     /** Ends the current log file early, so that snapshots can free it. */
     void rollLog();
 
-    /** The next flush begins a log file of this format, unless the log has it. Earlier releases then refuse the folder for good. */
+    /** Begins a log file of this format, unless the log has it. Earlier releases refuse a folder that holds any later write. */
     void raiseFormat(int format);
 
     /** The format of the newest log file that is durable. */

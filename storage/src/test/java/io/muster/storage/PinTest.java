@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder has the previous release's format until that is raised, and this release's from then on. */
 class PinTest {
+    private static final int LATER_KEY = -200;
+
     private Machine machine = new Machine(1, 300);
 
     @Test
@@ -57,9 +59,32 @@ class PinTest {
             boolean couldGoBack = canGoBack();
             assertThat(wasReported && couldGoBack).isFalse();
             assertThat(Model.of(machine.start())).isEqualTo(written);
-            assertThat(machine.store.format()).isEqualTo(couldGoBack ? Versions.PREVIOUS : Versions.CURRENT);
+            assertThat(machine.store.format()).isEqualTo(couldGoBack ? Versions.VERSION_6 : Versions.CURRENT);
         }
         assertThat(step).isGreaterThan(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePreviousReleaseRefusesAFolderThatHoldsAWriteFromAfterTheRaise(boolean losesPower) {
+        boolean isKept = false;
+        for (int step = 0; !isKept; step++) {
+            machine = new Machine(step, 300);
+            machine.start();
+            new Workload(machine, new Model()).run(50).settle();
+            machine.disk.haltAfter(step);
+            machine.store.raiseFormat(Versions.CURRENT);
+            machine.store.saveRecord(LATER_KEY, new byte[1]);
+            machine.settle();
+            machine.disk.crashProcess();
+            if (losesPower) {
+                machine.disk.losePower();
+            }
+            boolean couldGoBack = canGoBack();
+
+            isKept = machine.start().records().containsKey(LATER_KEY);
+            assertThat(isKept && couldGoBack).isFalse();
+        }
     }
 
     private boolean canGoBack() {

@@ -57,7 +57,7 @@ public final class ReplicasCommand implements Runnable {
     }
 
     private ClusterMap begin(ClusterView first, Survey survey) {
-        if (first.map().clusterVersion() < Versions.CURRENT) {
+        if (first.map().clusterVersion() < Versions.VERSION_7) {
             throw CommandFailure.refused(Versions.needsRaise("`muster replicas " + count + "`"));
         }
         ClusterView view = afterAnyElection(first, survey);

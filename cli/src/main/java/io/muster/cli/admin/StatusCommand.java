@@ -183,7 +183,7 @@ public final class StatusCommand implements Callable<Integer> {
                 node.answered() && status == null,
                 status != null && status.full(),
                 status == null ? null : status.versions().release(),
-                status != null && status.versions().pinned(),
+                status != null && status.versions().isPinnedToThisRelease(),
                 status == null ? null : status.pressure().percentUsed(),
                 node.replicas(),
                 node.primaries(),
@@ -250,7 +250,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (report.version() < Versions.CURRENT) {
             String wayBack = report.nodes().stream().anyMatch(NodeRow::pinned)
                     ? "nodes are pinned to version " + Versions.CURRENT + " and cannot go back"
-                    : "every node can run release " + Versions.releaseOf(report.version());
+                    : "every node can run release " + Versions.releaseOf(Versions.PREVIOUS);
             return Optional.of("it is at version " + report.version() + ", and " + wayBack + ". Once all run release "
                     + Versions.releaseOf(Versions.CURRENT) + ", run `muster upgrade finish`");
         }

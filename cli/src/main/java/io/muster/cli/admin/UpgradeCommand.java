@@ -76,11 +76,11 @@ public final class UpgradeCommand {
                     throw CommandFailure.refused("cannot finish the upgrade: " + blocked.reason());
                 case UpgradeStep.Pin pin -> {
                     tell("Pinning every node to this release.");
-                    pin.members().forEach(member -> ask(survey, member, UpgradeStep.PIN));
+                    pin.members().forEach(member -> ask(survey, member, UpgradeStep.PIN, Versions.CURRENT));
                 }
                 case UpgradeStep.Raise raise -> {
                     tell("Raising the version.");
-                    ask(survey, raise.through(), UpgradeStep.RAISE, raise.roster());
+                    ask(survey, raise.through(), UpgradeStep.RAISE, raise.roster(), Versions.CURRENT);
                 }
                 case UpgradeStep.Rewrite rewrite ->
                     tell("The version is raised. Waiting for new snapshots at "

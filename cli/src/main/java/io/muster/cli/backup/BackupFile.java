@@ -144,7 +144,7 @@ final class BackupFile {
                     .mapToInt(SnapshotSummary::largestItemBytes)
                     .max()
                     .orElse(0);
-            if (groups.stream().anyMatch(group -> group.version() > Math.max(format, Versions.PREVIOUS))) {
+            if (groups.stream().anyMatch(group -> group.version() > Math.max(format, Versions.VERSION_6))) {
                 throw CommandFailure.noAnswer("the cluster's version was raised while " + name + " was written");
             }
             return new Summary(new String(label, UTF_8), format, countObjects(groups), largestItemBytes);

@@ -57,7 +57,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restoreOne(NamespaceRestore restore, String name) throws IOException {
         try (Muster muster = cluster.client().connect()) {
-            requireVersion(muster, Versions.CURRENT, "restoring one namespace");
+            requireVersion(muster, Versions.VERSION_7, "restoring one namespace");
             String token = restore.into(muster, name).token();
             System.err.println("Restored " + restore.objects() + " objects. The namespace has a new token:");
             System.out.println(token);

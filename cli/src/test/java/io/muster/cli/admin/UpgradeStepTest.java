@@ -25,7 +25,7 @@ class UpgradeStepTest {
         assertThat(next(UNRAISED, PINNED, VersionStatus.OF_PREVIOUS_RELEASE, List.of()))
                 .isInstanceOfSatisfying(
                         UpgradeStep.Blocked.class,
-                        blocked -> assertThat(blocked.reason()).contains("0.6.0 still runs at host-3:7400"));
+                        blocked -> assertThat(blocked.reason()).contains("0.7.0 still runs at host-3:7400"));
     }
 
     @Test

@@ -370,7 +370,7 @@ class DeployedTypesTest {
 
         @Override
         public Program beforeVersion7() {
-            return new Versioned(Versions.PREVIOUS);
+            return new Versioned(Versions.VERSION_6);
         }
     }
 
@@ -379,7 +379,7 @@ class DeployedTypesTest {
                 BuiltInTypes.all(),
                 Replica.FORGET_MILLIS,
                 new Extensions(jar -> new Versioned(Versions.CURRENT), codeThread));
-        primary = new Replica(versioned, versioned.empty(0, Slots.COUNT, Versions.PREVIOUS)).under(LogRules.VERSION_6);
+        primary = new Replica(versioned, versioned.empty(0, Slots.COUNT, Versions.VERSION_6)).under(LogRules.VERSION_6);
         deploy(1);
     }
 

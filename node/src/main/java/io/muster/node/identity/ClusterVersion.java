@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * the previous release would. A node is first <em>pinned</em>, so that this release alone can open its folder or be its peer, and
  * the directory raises the cluster once all members are.
  *
- * <p>Every packet of a raised node says so before anything else. So a node is raised before it reads anything of the new
+ * <p>From version 7 on, every packet names its sender's version before anything else. So a node is raised before it reads anything of the new
  * version, even one that has joined by an old map or has come back on an old disk, and no log's marks ever fall.
  *
  * <p>Owned by the node's thread. Any thread may ask for {@link #number} and {@link #leastOfPeers}.
@@ -40,15 +40,15 @@ public final class ClusterVersion {
         this.store = store;
         this.trial = trial;
         byte[] saved = contents.records().get(Store.VERSION_KEY);
-        number = saved == null ? Versions.PREVIOUS : saved[0];
-        leastOfPeers = store.format();
+        number = saved == null ? Versions.VERSION_6 : saved[0];
+        leastOfPeers = Math.max(store.format(), Versions.PREVIOUS);
 
         raiseTo(trial.isOn() ? Versions.CURRENT : inMap);
     }
 
-    /** The previous release has no such record. */
+    /** A folder of version 6 has no such record. */
     static void save(Store store, int version) {
-        if (version > Versions.PREVIOUS) {
+        if (version > Versions.VERSION_6) {
             store.saveRecord(Store.VERSION_KEY, new byte[] {(byte) version});
         }
     }
@@ -57,9 +57,9 @@ public final class ClusterVersion {
         return number;
     }
 
-    /** Whether the node may send, and propose, what only this release knows. */
-    public boolean isRaised() {
-        return number == Versions.CURRENT;
+    /** Whether the node may send, and propose, what came with that version. */
+    public boolean isAtLeast(int version) {
+        return number >= version;
     }
 
     /** Those with which a primary marks its entries. */
@@ -106,7 +106,7 @@ public final class ClusterVersion {
         return new Peers.Header() {
             @Override
             public void write(int node, ByteWriter packet) {
-                if (node != self && isRaised() && !trial.isOn()) {
+                if (node != self && isAtLeast(Versions.VERSION_7) && !trial.isOn()) {
                     packet.u8(ANNOUNCED + number);
                 }
                 rest.write(node, packet);
@@ -122,7 +122,7 @@ public final class ClusterVersion {
     public void readHeader(ByteReader packet) {
         if (packet.peek() >= ANNOUNCED) {
             int announced = packet.u8() - ANNOUNCED;
-            if (announced != Versions.CURRENT) {
+            if (announced < Versions.VERSION_7 || announced > Versions.CURRENT) {
                 throw new MalformedException("its cluster is at version " + announced);
             }
             raiseTo(announced);

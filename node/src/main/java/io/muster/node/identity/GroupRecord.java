@@ -35,11 +35,11 @@ public record GroupRecord(Base base, HardState hardState, int end, Membership me
     }
 
     public static GroupRecord removed(long term, Membership proof) {
-        return new GroupRecord(Base.REMOVED, HardState.empty(term), 0, proof, Versions.PREVIOUS);
+        return new GroupRecord(Base.REMOVED, HardState.empty(term), 0, proof, Versions.VERSION_6);
     }
 
     public static GroupRecord of(Base base, HardState hardState) {
-        return new GroupRecord(base, hardState, 0, Membership.UNKNOWN, Versions.PREVIOUS);
+        return new GroupRecord(base, hardState, 0, Membership.UNKNOWN, Versions.VERSION_6);
     }
 
     public GroupRecord with(HardState newer) {
@@ -51,7 +51,7 @@ public record GroupRecord(Base base, HardState hardState, int end, Membership me
         ByteWriter out = new ByteWriter().varint(FORMAT).varint(base.ordinal());
         hardState.write(out);
         membership.write(out.varint(end));
-        return (version > Versions.PREVIOUS ? out.varint(version) : out).toArray();
+        return (version > Versions.VERSION_6 ? out.varint(version) : out).toArray();
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -64,7 +64,7 @@ public record GroupRecord(Base base, HardState hardState, int end, Membership me
                 HardState.read(in),
                 in.natural(),
                 Membership.read(in),
-                in.hasMore() ? Math.max(in.upTo(Versions.CURRENT), Versions.PREVIOUS) : Versions.PREVIOUS);
+                in.hasMore() ? Math.max(in.upTo(Versions.CURRENT), Versions.VERSION_6) : Versions.VERSION_6);
     }
 
     public static void expectFormat(ByteReader in, int format, String what) {

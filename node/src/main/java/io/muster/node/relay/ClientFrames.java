@@ -91,13 +91,16 @@ final class ClientFrames implements SessionHost {
             throw new MalformedException("the first frame must be a hello");
         }
         long version = in.varint();
-        if (version < Versions.PREVIOUS || version > Versions.CURRENT) {
+        boolean isReadable = version >= Versions.VERSION_6 && version <= Versions.CURRENT;
+        String token = isReadable ? in.text() : "";
+        long highest = isReadable && in.hasMore() ? Math.max(in.varint(), version) : version;
+        if (!isReadable || highest < Versions.PREVIOUS) {
             session.sayGoodbye(Status.MALFORMED, Versions.mismatch(Versions.CURRENT, version));
-        } else if (!session.authenticate(in.text())) {
+        } else if (!session.authenticate(token)) {
             session.sayGoodbye(Status.DENIED, "the token is missing or wrong");
         } else {
             boolean mustMoveOn = relay.sessions.isShedding() || !home.isServing() || home.isStuck();
-            session.speakUpTo(Math.clamp(in.hasMore() ? in.varint() : version, (int) version, Versions.CURRENT));
+            session.speakUpTo((int) Math.min(highest, Versions.CURRENT));
             session.welcome(body -> Greeting.write(body, version, home, relay.random), mustMoveOn);
             relay.sessions.setInvitable(session, true);
         }

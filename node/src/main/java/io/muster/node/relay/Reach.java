@@ -37,7 +37,7 @@ final class Reach {
             return Status.DENIED.result("a run token reaches only the objects of its namespace, " + run.name());
         } else if (role.isMonitor() && !isForMonitors(call)) {
             return Status.DENIED.result("a monitor's token only looks at the cluster, and reaches no object");
-        } else if (prefix != null && home.clusterVersion() == Versions.PREVIOUS) { // An old node enforces no quota.
+        } else if (prefix != null && home.clusterVersion() == Versions.VERSION_6) { // An old node enforces no quota.
             return Status.DENIED.result(Versions.needsRaise("a tenant's token"));
         }
         if (prefix == null || mayBeFor(prefix, call)) {

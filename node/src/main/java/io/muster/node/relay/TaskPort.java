@@ -51,7 +51,10 @@ final class TaskPort implements BatcherPort {
         this.thread = thread;
         longAnswers = new LongAnswers(relay.budget.bulk);
         workers = new WorkerCalls(
-                batchers, this, relay.home::largestAttemptBytes, () -> relay.home.clusterVersion() > Versions.PREVIOUS);
+                batchers,
+                this,
+                relay.home::largestAttemptBytes,
+                () -> relay.home.clusterVersion() >= Versions.VERSION_7);
     }
 
     /** Takes the call that the view is on, if it is for a batcher or about turns. It then waits without its bytes. */
@@ -64,9 +67,7 @@ final class TaskPort implements BatcherPort {
         } else if (!session.role().isNode() && WorkerCalls.takes(view)) {
             relay.pending.list(call, 0);
             boolean isAlone = !call.request.isChain && !session.isClosed();
-            boolean canAnnounce = session.highestVersion() > Versions.PREVIOUS;
-            call.taskSlots =
-                    workers.accept(view, call.tag, canAnnounce, session::isClosed, isAlone ? session::inlet : null);
+            call.taskSlots = workers.accept(view, call.tag, session::isClosed, isAlone ? session::inlet : null);
         } else {
             return false;
         }

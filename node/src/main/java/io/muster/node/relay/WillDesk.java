@@ -68,7 +68,7 @@ final class WillDesk {
             port.answer(tag, BAD);
         } else if (call.isRetry()) {
             revoke(will);
-        } else if (home.clusterVersion() == Versions.PREVIOUS) {
+        } else if (home.clusterVersion() == Versions.VERSION_6) {
             port.answer(tag, Status.NO_SUCH_METHOD.result(Versions.needsRaise("a will")));
         } else if (bySession.getOrDefault(session, List.of()).size() >= MOST_FOR_A_SESSION
                 || !budget.waiting.hasRoomFor(will.weight(), Fill.ALL)) {

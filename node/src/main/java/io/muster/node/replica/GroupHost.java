@@ -6,6 +6,7 @@ import io.muster.node.identity.GroupRecord;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Versions;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Membership;
@@ -101,8 +102,8 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
-    public boolean isRaised() {
-        return view.version().isRaised();
+    public boolean hasWatermarksOfFive() {
+        return view.version().isAtLeast(Versions.VERSION_7);
     }
 
     @Override

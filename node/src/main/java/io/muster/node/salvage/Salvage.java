@@ -47,7 +47,7 @@ public final class Salvage {
     private final Reconciliation reconciliation = new Reconciliation();
     private final Disputes disputes = new Disputes();
     private final ClusterMap map;
-    private int version = Versions.PREVIOUS;
+    private int version = Versions.VERSION_6;
 
     /**
      * Reads the folders, which are given by name, or throws {@link SalvageFailure}.
@@ -109,11 +109,11 @@ public final class Salvage {
             while (best != null && end < best.end() && best.equals(latestCopyOf(end))) {
                 end = Objects.requireNonNull(bounds.higher(end));
             }
-            GroupState state = best == null ? states.empty(start, end, Versions.PREVIOUS) : best.load(start, end);
+            GroupState state = best == null ? states.empty(start, end, Versions.VERSION_6) : best.load(start, end);
             if (state.view().isRestoring()) {
                 remarks.add(
                         "Group " + start + " is left out, as its restore had not finished. Restore that backup again.");
-                state = states.empty(start, end, Versions.PREVIOUS);
+                state = states.empty(start, end, Versions.VERSION_6);
                 best = null;
             }
             if (start == Slots.DIRECTORY) {

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /** What is next in finishing a rolling upgrade. It follows from one look at the cluster, so any step can be repeated or cut short. */
 public sealed interface UpgradeStep {
-    /** The methods of a node that take the steps. The second is given the roster. */
+    /** The methods of a node that take the steps. Each is given the version, and the second the roster before that. */
     String PIN = "pin";
 
     String RAISE = "raise";

@@ -14,11 +14,16 @@ import java.util.Objects;
 public record VersionStatus(String release, int highest, boolean pinned, int cluster, int oldReplicas) {
     /** That release says nothing of versions. */
     public static final VersionStatus OF_PREVIOUS_RELEASE =
-            new VersionStatus(Versions.releaseOf(Versions.PREVIOUS), Versions.PREVIOUS, false, Versions.PREVIOUS, 0);
+            new VersionStatus(Versions.releaseOf(Versions.VERSION_6), Versions.VERSION_6, false, Versions.VERSION_6, 0);
 
     /** Classes that are not in a jar have no release of their own. */
     private static final String THIS_RELEASE = Objects.requireNonNullElse(
             VersionStatus.class.getPackage().getImplementationVersion(), Versions.releaseOf(Versions.CURRENT));
+
+    /** A node of the previous release is pinned to that one. */
+    public boolean isPinnedToThisRelease() {
+        return pinned && highest >= Versions.CURRENT;
+    }
 
     public static VersionStatus ofThisRelease(boolean pinned, int cluster, int oldReplicas) {
         return new VersionStatus(THIS_RELEASE, Versions.CURRENT, pinned, cluster, oldReplicas);

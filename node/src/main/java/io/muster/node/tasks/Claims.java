@@ -231,12 +231,8 @@ final class Claims {
             } else {
                 long[] grant = Arrays.copyOfRange(grants, at, at + tasks);
                 working.put(caller.worker, haveRivals);
-                if (caller.canAnnounce || Arrays.stream(grant).noneMatch(TaskCalls::isToAnnounce)) {
-                    served.add(caller);
-                    results.put(caller, Values.result(asToldTo(caller, grant)));
-                } else {
-                    announceFor(port, caller, TaskCalls.tasksIn(grant));
-                }
+                served.add(caller);
+                results.put(caller, Values.result(asToldTo(caller, grant)));
             }
             at += tasks;
         }
@@ -246,23 +242,12 @@ final class Claims {
 
     /** Tasks that must be announced finish one by one, or the set could not tell which of them kills its workers. */
     private static long[] asToldTo(WorkerCall caller, long[] grant) {
-        if (!(caller.canAnnounce && caller.isSinceRaise)
-                || grant.length == 1
-                || Arrays.stream(grant).anyMatch(TaskCalls::isToAnnounce)) {
+        if (!caller.isSinceRaise || grant.length == 1 || Arrays.stream(grant).anyMatch(TaskCalls::isToAnnounce)) {
             return grant;
         }
         long[] marked = Arrays.copyOf(grant, grant.length + 1);
         marked[grant.length] = TaskCalls.MAY_FINISH_TOGETHER;
         return marked;
-    }
-
-    /** Or a task that kills such workers would never use up its attempts. */
-    private void announceFor(BatcherPort port, WorkerCall caller, long[] tasks) {
-        batcher.set.ask(
-                port,
-                batcher.set.operation("renew", caller.worker, tasks),
-                () -> WorkerCall.moveOn(List.of(caller)),
-                _ -> WorkerCall.answer(List.of(caller), Values.result(tasks)));
     }
 
     private void onNews(BatcherPort port, byte[] result) {

@@ -49,9 +49,6 @@ final class WorkerCall {
 
     int tasksWanted;
 
-    /** False for a client of version 6, which cannot read a grant that asks it to announce a task. */
-    boolean canAnnounce;
-
     /** Whether the cluster was at version 7 when it came. */
     boolean isSinceRaise;
 

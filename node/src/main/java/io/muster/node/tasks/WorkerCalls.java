@@ -91,8 +91,7 @@ public final class WorkerCalls {
      *
      * @param inlet null for a chain's call, whose frame is not its own to keep
      */
-    public int[] accept(
-            CallView call, long tag, boolean canAnnounce, BooleanSupplier gone, @Nullable Supplier<Inlet> inlet) {
+    public int[] accept(CallView call, long tag, BooleanSupplier gone, @Nullable Supplier<Inlet> inlet) {
         IntArrayList slots = IntArrayList.of(Slots.of(call));
         String method = call.method().toString();
         try {
@@ -111,7 +110,6 @@ public final class WorkerCalls {
                     ? WorkerCall.NO_DEADLINE
                     : batchers.nanos() + TimeUnit.MILLISECONDS.toNanos(limit);
             WorkerCall caller = new WorkerCall(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
-            caller.canAnnounce = canAnnounce;
             caller.isSinceRaise = isRaised.getAsBoolean();
             switch (method) {
                 case "claim" -> {

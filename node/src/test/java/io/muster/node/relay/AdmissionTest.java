@@ -70,7 +70,7 @@ class AdmissionTest {
         call.wrap(bytes, 0, bytes.length);
         assertThat(Reach.refusal(call, Role.ofTenant("vision-"), home)).isNull();
 
-        home.version = Versions.PREVIOUS;
+        home.version = Versions.VERSION_6;
         assertThat(Reach.refusal(call, Role.ofTenant("vision-"), home))
                 .asString()
                 .contains("upgrade finish");

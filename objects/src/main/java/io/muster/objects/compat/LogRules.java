@@ -15,7 +15,7 @@ import java.util.Arrays;
  * <p>Releases 0.2.0 and 0.3.0 replayed some older entries wrongly, and then logged their own on top of that state. In a
  * folder that they ran on, those entries must go on doing what they did there.
  */
-public enum LogRules implements SinceVersion7 {
+public enum LogRules implements SinceVersion7, SinceVersion8 {
     /** Release 0.1.0. */
     VERSION_1(1, 1),
     VERSION_1_REPLAYED_BY_2(1, 2),
@@ -29,9 +29,11 @@ public enum LogRules implements SinceVersion7 {
     VERSION_4(4, 4),
     /** Release 0.5.0. */
     VERSION_5(5, 5),
-    /** Release 0.6.0. Unlike the older rules, these also serve, until the cluster is raised. */
+    /** Release 0.6.0. Unlike the older rules, these and the next also serve, until the cluster is raised. */
     VERSION_6(6, 6),
-    CURRENT(7, 7);
+    /** Release 0.7.0. */
+    VERSION_7(7, 7),
+    CURRENT(8, 8);
 
     private final int version;
 
@@ -57,11 +59,11 @@ public enum LogRules implements SinceVersion7 {
     /** The rules of a group or a cluster that is at this version. */
     public static LogRules served(int version) {
         invariant(
-                version == VERSION_6.version || version == CURRENT.version,
+                version >= VERSION_6.version && version <= CURRENT.version,
                 "the version is served",
                 version,
                 CURRENT.version);
-        return version == CURRENT.version ? CURRENT : VERSION_6;
+        return version == CURRENT.version ? CURRENT : version == VERSION_7.version ? VERSION_7 : VERSION_6;
     }
 
     /** Whether the release of this format can have left replicas different, by where their snapshots lay at its upgrade. */
@@ -387,7 +389,7 @@ public enum LogRules implements SinceVersion7 {
         return isSince(5);
     }
 
-    // Since version 6. Later switches are in SinceVersion7.
+    // Since version 6. Later switches are in SinceVersion7 and SinceVersion8.
 
     /** Before, an overfull node refused to renew or release a lease on tasks, whose lapse then counted as a failure. */
     public boolean keepsTaskLeasesWhenOverfull() {

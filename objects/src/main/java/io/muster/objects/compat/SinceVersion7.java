@@ -1,11 +1,8 @@
 package io.muster.objects.compat;
 
 /**
- * Every way in which a call's effect under version 7 differs from release 0.6.0. Until its cluster is raised, a replica may
- * have peers of that release, so under version 6 no result, saved byte or charge of room may differ from theirs.
- *
- * <p>These switches are apart from the older ones since they can go sooner: once a raised cluster has saved its snapshots, no
- * entry of version 6 is left.
+ * Every way in which a call's effect under version 7 differs from release 0.6.0. A cluster that opens that release's folders
+ * stays at version 6 until it is raised, and no result, saved byte or charge of room may differ from that release's meanwhile.
  */
 public interface SinceVersion7 {
     /** The format's number, with which an entry is marked. */

@@ -334,7 +334,7 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     /** What a holder of that version lacks: everything, if it may list a member that has since been forgotten. */
     public byte[] changesSince(long version) {
         long since = version < header.forgottenThrough() ? 0 : version;
-        int format = clusterVersion() == Versions.PREVIOUS ? FORMAT_UP_TO_VERSION_6 : clusterVersion();
+        int format = clusterVersion() == Versions.VERSION_6 ? FORMAT_UP_TO_VERSION_6 : clusterVersion();
         ByteWriter out = new ByteWriter().u8(replicas() == MOST_REPLICAS ? format | HAS_MOST_REPLICAS : format);
         out.text(header.clusterId()).varint(header.version());
         out.varint(header.rosterVersion()).varint(header.decidedAt()).varint(header.forgottenThrough());
@@ -414,9 +414,9 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
 
     private static Header readHeader(ByteReader in) {
         int first = in.u8();
-        boolean hasMostReplicas = first == (Versions.CURRENT | HAS_MOST_REPLICAS);
-        int format = hasMostReplicas ? Versions.CURRENT : first;
-        if (format != FORMAT_UP_TO_VERSION_6 && format != Versions.CURRENT) {
+        boolean hasMostReplicas = (first & HAS_MOST_REPLICAS) != 0;
+        int format = first & ~HAS_MOST_REPLICAS;
+        if (first != FORMAT_UP_TO_VERSION_6 && (format < Versions.VERSION_7 || format > Versions.CURRENT)) {
             throw new MalformedException("the cluster map has format " + format + ", which this release does not read");
         }
         return new Header(
@@ -427,7 +427,7 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
                 in.varint(),
                 in.natural(),
                 in.bool(),
-                Math.max(format, Versions.PREVIOUS),
+                Math.max(format, Versions.VERSION_6),
                 hasMostReplicas ? MOST_REPLICAS : FEWEST_REPLICAS);
     }
 

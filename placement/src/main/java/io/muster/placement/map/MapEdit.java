@@ -56,7 +56,9 @@ public final class MapEdit {
 
     /** Every member of that roster has been seen to be pinned to the version. */
     public void raise(int toVersion, long roster) {
-        if (toVersion == Versions.CURRENT && roster == base.header().rosterVersion()) {
+        if (toVersion > clusterVersion
+                && toVersion <= Versions.CURRENT
+                && roster == base.header().rosterVersion()) {
             clusterVersion = toVersion;
         }
     }
@@ -66,8 +68,11 @@ public final class MapEdit {
         int active = base.activeMembers().size();
         if (count != ClusterMap.FEWEST_REPLICAS && count != ClusterMap.MOST_REPLICAS) {
             throw new Refusal(Status.BAD_ARGUMENT, "a group can have 3 or 5 replicas, not " + count);
-        } else if (base.clusterVersion() < Versions.CURRENT) {
-            throw new Refusal(Status.FAILED, Versions.needsRaise("a change of the count of replicas"));
+        } else if (base.clusterVersion() < Versions.VERSION_7) {
+            throw new Refusal(
+                    Status.FAILED,
+                    "a change of the count of replicas needs version 7, and the cluster is at version 6: run release"
+                            + " 0.7.0 on every node, and then `muster upgrade finish`");
         } else if (count > replicas && active < count) {
             throw new Refusal(
                     Status.FAILED, "there are " + active + " active nodes for " + count + " replicas; add nodes first");

@@ -143,7 +143,7 @@ class FiveReplicasTest {
     @Test
     void theDirectoryRefusesWhatCannotBe() {
         IdealCluster four = new IdealCluster(Layouts.founded(4, 0));
-        IdealCluster old = new IdealCluster(Layouts.founded(5, 0).withClusterVersion(Versions.PREVIOUS));
+        IdealCluster old = new IdealCluster(Layouts.founded(5, 0).withClusterVersion(Versions.VERSION_6));
         IdealCluster five = withFive(new IdealCluster(Layouts.founded(5, 0)));
 
         assertThatThrownBy(() -> four.edit(edit -> edit.setReplicas(5))).hasMessageContaining("4 active nodes");

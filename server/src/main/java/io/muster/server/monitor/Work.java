@@ -49,7 +49,7 @@ record Work(
     }
 
     private static CompletableFuture<Cut<WatchedRun>> watched(Muster muster, ClusterMap map, String search) {
-        if (map.clusterVersion() == Versions.PREVIOUS) {
+        if (map.clusterVersion() == Versions.VERSION_6) {
             return CompletableFuture.completedFuture(Cut.of(List.of()));
         }
         return WatchedRun.list(muster).thenCompose(all -> {

@@ -13,7 +13,7 @@ import io.muster.server.net.Address;
  * its bytes. A packet of no bytes says that the sender is closing an idle link.
  *
  * @param address where the sender listens
- * @param highest the highest version that the sender speaks. It comes last, where the previous release ignores it
+ * @param highest the highest version that the sender speaks. The first number is an earlier one, which the previous release demands
  */
 public record PeerHello(String clusterId, int from, int to, Lane lane, Address address, int highest) {
     public PeerHello(String clusterId, int from, int to, Lane lane, Address address) {
@@ -27,10 +27,8 @@ public record PeerHello(String clusterId, int from, int to, Lane lane, Address a
             throw new MalformedException("this is not Muster's protocol");
         }
         long version = in.varint();
-        if (version < Versions.PREVIOUS || version > Versions.CURRENT) {
-            throw new MalformedException("one node speaks version " + Versions.CURRENT
-                    + " of the protocol between nodes, and the other version " + version
-                    + ": stop all nodes, and start them with the same release");
+        if (version < Versions.VERSION_6 || version > Versions.CURRENT) {
+            throw mismatch(version);
         }
         Lane[] lanes = Lane.values();
         try {
@@ -40,10 +38,24 @@ public record PeerHello(String clusterId, int from, int to, Lane lane, Address a
                     in.natural(),
                     lanes[in.upTo(lanes.length - 1)],
                     Address.parse(in.text()),
-                    in.hasMore() ? in.natural() : (int) version);
+                    highestIn(in, version));
         } catch (IllegalArgumentException e) {
             throw new MalformedException("a node's address must be HOST:PORT");
         }
+    }
+
+    private static int highestIn(ByteReader in, long version) {
+        int highest = in.hasMore() ? in.natural() : (int) version;
+        if (highest < Versions.PREVIOUS) {
+            throw mismatch(highest);
+        }
+        return highest;
+    }
+
+    private static MalformedException mismatch(long version) {
+        return new MalformedException("one node speaks version " + Versions.CURRENT
+                + " of the protocol between nodes, and the other version " + version
+                + ": stop all nodes, and start them with the same release");
     }
 
     @SuppressWarnings("EnumOrdinal") // The lanes' order is part of this format.

@@ -27,7 +27,7 @@ public final class GroupClocks {
     public final long forgetAfterMillis;
 
     /** The highest mark that the group has applied, but no lower than the oldest that is served. Its reads and snapshots follow this. */
-    public int version = Versions.PREVIOUS;
+    public int version = Versions.VERSION_6;
 
     /** How long the group has had a primary. */
     public long now;

@@ -274,7 +274,7 @@ class StagingTest extends StagingStory {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Versions.PREVIOUS, Versions.CURRENT})
+    @ValueSource(ints = {Versions.VERSION_6, Versions.CURRENT})
     void sinceVersion7AnOverfullNodeRecordsAFailedAttemptWithoutItsTraceback(int version) {
         LogRules rules = LogRules.served(version);
         Replica full =
@@ -289,7 +289,7 @@ class StagingTest extends StagingStory {
         Object result = full.call(Caller.generated(1, 1).call("tasks", "level", "fail", 7, 0, "bad", new byte[8000]));
         full.under(rules);
         full.full = false;
-        if (version == Versions.PREVIOUS) {
+        if (version == Versions.VERSION_6) {
             assertThat(result).isEqualTo(Status.FULL);
         } else {
             assertThat(callSet(full, 2, "failures"))

@@ -10,6 +10,7 @@ import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.Framing;
 import io.muster.storage.disk.UnusableFolderException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -56,8 +57,10 @@ public final class FolderUpgrade implements FolderTrial {
             overlay = new TrialDisk(folder);
             return;
         }
-        for (TrialFiles left : List.of(
-                files, requireNonNull(TrialFiles.ofEarlierReleases(folder).get(Versions.PREVIOUS)))) {
+        List<TrialFiles> withOwnNames = new ArrayList<>(
+                TrialFiles.ofEarlierReleases(folder).tailMap(Versions.VERSION_6).values());
+        withOwnNames.add(files);
+        for (TrialFiles left : withOwnNames.reversed()) {
             if (!left.after(left.prefix()).isEmpty()) {
                 left.finishCommit();
             }

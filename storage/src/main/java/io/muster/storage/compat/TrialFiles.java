@@ -24,7 +24,13 @@ record TrialFiles(Disk disk, String prefix) {
 
     /** Those of the earlier releases that had trials, by their formats. */
     static SortedMap<Integer, TrialFiles> ofEarlierReleases(Disk disk) {
-        return new TreeMap<>(Map.of(5, new TrialFiles(disk, ANY), 6, new TrialFiles(disk, ANY + "6-")));
+        return new TreeMap<>(Map.of(
+                5,
+                new TrialFiles(disk, ANY),
+                6,
+                new TrialFiles(disk, ANY + "6-"),
+                7,
+                new TrialFiles(disk, ANY + "7-")));
     }
 
     /** Before the name of a file that the trial has written. */

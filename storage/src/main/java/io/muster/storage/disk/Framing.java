@@ -15,8 +15,8 @@ public final class Framing {
     /** Every version has the same frames. A segment's version keeps earlier releases from replaying entries that they would misread. */
     public static final int VERSION = Versions.CURRENT;
 
-    /** A folder of this version is opened in place, and stays so until it is pinned. Files other than segments keep it for good. */
-    public static final int UNPINNED_VERSION = Versions.PREVIOUS;
+    /** A folder of this version or later is opened in place. Segments have it until they are raised, and other files for good. */
+    public static final int UNPINNED_VERSION = Versions.VERSION_6;
 
     static final int OLDEST_VERSION = 1;
 

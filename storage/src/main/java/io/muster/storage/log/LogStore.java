@@ -49,7 +49,6 @@ public final class LogStore implements Store {
     /** Of the last segment that the writer was asked for. */
     private int rolledFormat;
 
-    private int wantedFormat;
     private long spools;
     private boolean shelving;
     private long refusedShelfBytes;
@@ -77,7 +76,7 @@ public final class LogStore implements Store {
             Contents contents = recovery.resume(segments);
             outvoted.look();
             timesCopied = segments.timesCopied();
-            rolledFormat = wantedFormat = segments.format();
+            rolledFormat = segments.format();
             writer = new LogWriter(segments, workers, this::onSynced);
             return contents;
         } catch (IOException e) {
@@ -209,7 +208,11 @@ public final class LogStore implements Store {
 
     @Override
     public void raiseFormat(int format) {
-        wantedFormat = Math.max(wantedFormat, format);
+        if (format > rolledFormat) {
+            submitWrites();
+            rolledFormat = format;
+            roll();
+        }
     }
 
     @Override
@@ -218,17 +221,23 @@ public final class LogStore implements Store {
     }
 
     private void flushAndRollAt(long segmentBytes) {
+        submitWrites();
+        if (logIndex.changeBytes() >= segmentBytes) {
+            roll();
+        }
+    }
+
+    private void submitWrites() {
         if (!unflushed.isEmpty()) {
             writer().submit(new LogWriter.Flush(unflushed, obsoleteFiles, new Progress(written, writtenBytes)));
             unflushed = new ArrayList<>();
             obsoleteFiles = new ArrayList<>();
         }
-        if (logIndex.changeBytes() >= segmentBytes || wantedFormat > rolledFormat) {
-            rolledFormat = wantedFormat;
-            writtenAtRoll = written;
-            writer().submit(new LogWriter.Roll(
-                    logIndex.roll(logIndex.segment() + 1), logIndex.shelves(), rolledFormat));
-        }
+    }
+
+    private void roll() {
+        writtenAtRoll = written;
+        writer().submit(new LogWriter.Roll(logIndex.roll(logIndex.segment() + 1), logIndex.shelves(), rolledFormat));
     }
 
     private void onSynced(Progress progress, int paddingBytes) {

@@ -49,7 +49,8 @@ class ReleasedDataIT {
         FORMAT_4("format-4", "127.12.1.%d:15000"),
         FORMAT_5("format-5", "127.12.1.%d:15000"),
         FORMAT_6("format-6", "127.12.1.%d:15000"),
-        FORMAT_7("format-7", "127.12.1.%d:15000");
+        FORMAT_7("format-7", "127.12.1.%d:15000"),
+        V0_7_0("0.7.0", "127.12.1.%d:15000");
 
         private final String version;
         private final String addresses;

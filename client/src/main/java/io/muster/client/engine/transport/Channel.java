@@ -109,9 +109,6 @@ public final class Channel implements Link.Listener {
     /** Whether the connection before it has echoed its id. A snapshot's clones share that one, so just one can hear this. */
     boolean isHeir;
 
-    /** Set by the welcome. A node of release 0.6.0 knows none of the calls that guard others. */
-    boolean takesGuards;
-
     /** For how long its socket stays open after it has been closed. */
     long lingerNanos;
 
@@ -354,7 +351,6 @@ public final class Channel implements Link.Listener {
     private void welcomed(Welcome welcome, long now) {
         String sender = welcome.sender();
         isIndirect = sender != null && !sender.equals(address) && !sender.equals(reachedAddress);
-        takesGuards = welcome.highestVersion() > Versions.PREVIOUS;
         keeper.welcomed(this, welcome, now);
     }
 

@@ -32,8 +32,6 @@ public final class ClientTransport implements Channel.Owner {
 
     private static final Result SPOILED = new Result(Status.NO_ANSWER, LentArrayChangedException.MESSAGE);
 
-    private static final Result NO_GUARDS = new Result(Status.NO_SUCH_METHOD, "the node is of an earlier release");
-
     private final Settings settings;
     private final LearnedCluster learned;
     private final Environment environment;
@@ -228,8 +226,6 @@ public final class ClientTransport implements Channel.Owner {
                 calls.answer(call, proof.refusal(), now);
             } else if (proof != null) {
                 return;
-            } else if (call.guard != null && !channel.takesGuards) {
-                calls.answer(call, NO_GUARDS, now);
             } else if (call.body.isSpoiled()) {
                 calls.answer(call, SPOILED, now);
             } else if (stamp(call, channel, id, now)) {

@@ -60,7 +60,7 @@ class InterruptedFinishIT {
                 .addresses(upgrade.node(0).address())
                 .pinned()
                 .connect()) {
-            node.call(Operation.NODE_TYPE, "self", UpgradeStep.PIN);
+            node.call(Operation.NODE_TYPE, "self", UpgradeStep.PIN, Versions.CURRENT);
         }
         upgrade.expectPinned(1);
         upgrade.node(0).kill();

@@ -314,7 +314,7 @@ public final class Machine {
 
     /** Comes before a group of that version applies an entry with this mark. */
     void checkMark(int group, int version, int mark) {
-        if (mark < Versions.CURRENT && version == Versions.CURRENT) {
+        if (mark < version && version > Versions.VERSION_6) {
             failSoon("the marks in group " + group + " on " + this + " fell to " + mark);
         } else if (mark == Versions.CURRENT && !mayBeRaised()) {
             failSoon(this + " applied an entry of version " + mark + " before its cluster was raised");

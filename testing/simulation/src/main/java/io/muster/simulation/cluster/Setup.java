@@ -295,13 +295,17 @@ public final class Setup {
 
     /** As if the previous release had founded the cluster. It stays at that version until the operator finishes the upgrade. */
     public Setup beginAtPreviousVersion() {
-        firstVersion = Versions.PREVIOUS;
+        return beginAtVersion(Versions.PREVIOUS);
+    }
+
+    public Setup beginAtVersion(int version) {
+        firstVersion = version;
         return this;
     }
 
     ClusterMap foundingMap() {
         ClusterMap map = placedGroups().withClusterVersion(firstVersion);
-        return keepsFiveReplicas && replicas == ClusterMap.MOST_REPLICAS && firstVersion == Versions.CURRENT
+        return keepsFiveReplicas && replicas == ClusterMap.MOST_REPLICAS && firstVersion >= Versions.VERSION_7
                 ? map.withReplicas(replicas)
                 : map;
     }

@@ -77,7 +77,7 @@ public final class TaskRun implements Workload {
         taskTime = duration / levels.size() / Math.ceilDiv(count, fleet);
         leaseMillis = dice.oneOf(30, 200, 1500);
         mishapChance = dice.oneOf(0, 10, 30) / 100.0;
-        isTeam = dice.chance(0.4) && cluster.newestMap().clusterVersion() > Versions.PREVIOUS;
+        isTeam = dice.chance(0.4) && cluster.newestMap().clusterVersion() >= Versions.VERSION_7;
         areTiny = !isTeam && dice.chance(0.4);
         for (int number = 0; isTeam && number < levels.size(); number++) {
             levels.get(number).becomeLevelOf(TEAM, number);

@@ -1,5 +1,6 @@
 package io.muster.simulation.oldlogs;
 
+import io.muster.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -10,6 +11,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.URL;
@@ -58,7 +60,16 @@ final class Release extends URLClassLoader {
                                 classNames.add(name.replace(".class", "").replace('/', '.')));
             }
         }
-        format = (int) Failable.get(() -> FieldUtils.readStaticField(type("protocol\\.Frames"), "VERSION"));
+        format = readFormat();
+    }
+
+    /** From 0.7.0 on, a release greets with the version before its own. */
+    private int readFormat() {
+        Field own = classNames.contains(Versions.class.getName())
+                ? FieldUtils.getField(type("protocol\\.Versions"), "CURRENT")
+                : null;
+        return (int) Failable.get(
+                () -> own == null ? FieldUtils.readStaticField(type("protocol\\.Frames"), "VERSION") : own.get(null));
     }
 
     Class<?> type(String name) {

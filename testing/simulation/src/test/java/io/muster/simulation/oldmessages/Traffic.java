@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.node.link.Topic;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Versions;
 import io.muster.replication.Entry;
 import io.muster.replication.MessageCodec;
 import io.muster.replication.RaftMessage.Append;
@@ -60,7 +61,7 @@ public final class Traffic {
     private static Cluster play(long seed, Function<Dice, Setup> setups, Consumer<byte[]> onPacket) {
         World world = new World(seed, null);
         Dice dice = world.newDice();
-        Setup setup = setups.apply(dice).beginAtPreviousVersion();
+        Setup setup = setups.apply(dice).beginAtVersion(Versions.VERSION_6);
         Cluster cluster = new Cluster(world, setup);
         cluster.network().delay(packet -> {
             if (packet.bytes() != null) {

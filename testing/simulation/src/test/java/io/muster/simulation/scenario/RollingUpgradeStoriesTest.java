@@ -5,8 +5,6 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.client.DidNotHappenException;
-import io.muster.client.SharedQueue;
 import io.muster.node.Node;
 import io.muster.node.status.VersionStatus;
 import io.muster.objects.core.DeclaredType;
@@ -41,22 +39,7 @@ class RollingUpgradeStoriesTest extends TrialStory {
     /** The log is too short to set off a snapshot, so only the raise does. */
     @Override
     Setup setup() {
-        return super.setup().withType(DIAL).logBytes(1 << 30);
-    }
-
-    @Test
-    void leftAloneItStaysAtThePreviousVersionThroughRefillsAndRestarts() {
-        add(3);
-        wipe(c);
-        c.start();
-        untilHealthy();
-        cluster.members().forEach(this::restart);
-        untilHealthy();
-        add(1);
-
-        assertThat(cluster.members()).allMatch(RollingUpgradeStoriesTest::canGoBack);
-        assertThat(cluster.members()).allMatch(machine -> versionsOf(machine).cluster() == Versions.PREVIOUS);
-        assertThat(cluster.copyOf(GROUP).view().version()).isEqualTo(Versions.PREVIOUS);
+        return super.setup().beginAtPreviousVersion().withType(DIAL).logBytes(1 << 30);
     }
 
     @Test
@@ -83,24 +66,9 @@ class RollingUpgradeStoriesTest extends TrialStory {
         assertThat(early.exceptionNow()).hasMessageContainingAll(method, "muster upgrade finish");
 
         cluster.operator().finishUpgrade();
-        assertThat(world.runUntil(() -> b.running().node().version().isRaised(), MINUTE))
+        assertThat(world.runUntil(() -> b.running().node().version().isAtLeast(Versions.CURRENT), MINUTE))
                 .isTrue();
-        assertThat(valueOf(callDial(client, method))).isEqualTo(7L);
-    }
-
-    @Test
-    void aNewMethodThatWasRefusedDoesNotRunWhenAnEarlierCopyArrivesAfterTheRaise() {
-        SimulatedClient client = clientOf(b);
-        resultOf(client.call(GET));
-        client.socket().stallCalls(3 * SECOND);
-        SharedQueue jobs = client.muster().queue("jobs");
-        CompletableFuture<Long> put = jobs.putAllAsync(List.of(1, 2));
-        world.runUntil(put::isDone, MINUTE);
-        assertThat(put.exceptionNow()).isInstanceOf(DidNotHappenException.class).hasMessageContaining("upgrade finish");
-
-        finish();
-        world.runFor(3 * SECOND);
-        assertThat(valueOf(jobs.sizeAsync())).isZero();
+        assertThat(valueOf(callDial(client, method))).isEqualTo((long) Versions.CURRENT);
     }
 
     @Test
@@ -156,7 +124,7 @@ class RollingUpgradeStoriesTest extends TrialStory {
         assertThat(versionsOf(c).cluster()).isEqualTo(Versions.PREVIOUS);
 
         cut.heal();
-        assertThat(world.runUntil(() -> c.running().node().version().isRaised(), MINUTE))
+        assertThat(world.runUntil(() -> c.running().node().version().isAtLeast(Versions.CURRENT), MINUTE))
                 .isTrue();
         assertThat(c.running().node().map().clusterVersion())
                 .as("its map has yet to come")
@@ -195,7 +163,7 @@ class RollingUpgradeStoriesTest extends TrialStory {
         upgradeAll();
 
         within(MINUTE, cluster.operator()::isUpgradeFinished);
-        assertThat(valueOf(callDial(clientOf(a), "turn"))).isEqualTo(7L);
+        assertThat(valueOf(callDial(clientOf(a), "turn"))).isEqualTo((long) Versions.CURRENT);
         assertReturns(send(GET), 3);
     }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
 import io.muster.protocol.Status;
+import io.muster.protocol.Versions;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -28,7 +29,7 @@ class TinyTaskStoriesTest extends TaskStory {
 
     @Override
     Setup setup() {
-        return super.setup().beginAtPreviousVersion();
+        return super.setup().beginAtVersion(Versions.VERSION_6);
     }
 
     private void raise() {

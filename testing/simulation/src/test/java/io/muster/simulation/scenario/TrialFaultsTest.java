@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.protocol.Versions;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
@@ -40,7 +41,7 @@ class TrialFaultsTest {
             return new Setup(world.newDice().oneOf(3, 3, 4, 6))
                     .groups(4, 3)
                     .logBytes(LOG_BYTES)
-                    .beginAtPreviousVersion();
+                    .beginAtVersion(Versions.VERSION_6);
         }
 
         void play() {

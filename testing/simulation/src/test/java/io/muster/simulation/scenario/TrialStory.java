@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.identity.GroupRecord;
 import io.muster.protocol.Payload;
+import io.muster.protocol.Versions;
 import io.muster.replication.HardState;
 import io.muster.replication.LogPosition;
 import io.muster.simulation.cluster.Machine;
@@ -32,7 +33,7 @@ abstract class TrialStory extends Story {
 
     @Override
     Setup setup() {
-        return super.setup().beginAtPreviousVersion();
+        return super.setup().beginAtVersion(Versions.VERSION_6);
     }
 
     void stopEarlierRelease(List<Machine> machines) {

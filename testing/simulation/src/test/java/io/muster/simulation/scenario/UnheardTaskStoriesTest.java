@@ -7,18 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Task;
 import io.muster.client.Tasks;
-import io.muster.client.engine.calls.Operations;
-import io.muster.node.relay.Connection;
-import io.muster.node.relay.Relay;
-import io.muster.node.relay.Role;
-import io.muster.node.relay.Session;
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import io.muster.protocol.CallHeader;
-import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
-import io.muster.protocol.Values;
-import io.muster.protocol.Versions;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.util.ArrayList;
@@ -102,41 +91,6 @@ class UnheardTaskStoriesTest extends TaskStory {
                 .startsWith("task 1 failed")
                 .endsWith("died or went silent");
         assertThat(begun).hasSize(deaths);
-    }
-
-    @Test
-    void aClientOfVersion6GetsPlainNumbersAndStillUsesUpAttemptsByDying() {
-        Relay relay = c.running().node().newRelay(c.running()::execute);
-        List<Object> grants = new ArrayList<>();
-        Session session = relay.open(
-                new Connection() {
-                    @Override
-                    public void send(byte[] frames, int length) {
-                        ByteReader frame = new ByteReader(frames, Integer.BYTES, length - Integer.BYTES);
-                        if (frame.u8() == Frames.REPLY) {
-                            frame.varint(); // The request id.
-                            frame.varint(); // The cluster time.
-                            grants.add(Values.in(frame.raw(frame.remaining())));
-                        }
-                    }
-
-                    @Override
-                    public void close() {}
-                },
-                _ -> Role.CLIENT);
-        ByteWriter hello = new ByteWriter().u8(Frames.HELLO).i32(Frames.MAGIC);
-        session.take(hello.varint(Versions.PREVIOUS).text("").toArray());
-        ByteWriter claim = new ByteWriter().u8(Frames.CALL).varint(1);
-        CallHeader.generated(claim, 0, 0, CallHeader.NO_WAIT_LIMIT, 1, 1, 1, 1, relay.clusterTime());
-        session.take(claim.raw(Operations.encode("tasks", SET, "claim", 2, 7, false, 1, "old", 300, 2, false))
-                .toArray());
-        within(SECOND, () -> !relay.turn() && !grants.isEmpty());
-        assertThat(grants).containsExactly(new long[] {0, 1});
-
-        SimulatedClient worker = clientOnlyOf(b);
-        assertThat(resultOf(work(worker, tasksOf(worker, 2, 1), begun::add)).status())
-                .isEqualTo(Status.ABORTED);
-        assertThat(status().get("aborted")).isEqualTo("task 0 failed once: its worker old died or went silent");
     }
 
     private Tasks tasksOf(SimulatedClient worker, int count, int limit) {

@@ -1,0 +1,15 @@
+package io.muster.objects.compat;
+
+/**
+ * Every way in which a call's effect under version 8 differs from release 0.7.0. Until its cluster is raised, a replica may
+ * have peers of that release, so under version 7 no result, saved byte or charge of room may differ from theirs.
+ */
+public interface SinceVersion8 {
+    /** The format's number, with which an entry is marked. */
+    int version();
+
+    /** For the switches below. Other code asks one of those, whose name says what has changed. */
+    default boolean isSinceVersion8() {
+        return version() >= 8;
+    }
+}
