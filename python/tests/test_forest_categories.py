@@ -3,6 +3,7 @@
 import logging
 import pickle
 import uuid
+from contextlib import nullcontext
 
 import numpy
 import pandas
@@ -13,6 +14,12 @@ from conftest import output_of, python
 from sklearn.metrics import roc_auc_score
 
 import muster
+from muster._categories import tally
+from muster._categories.texts import Texts
+from muster._forest.categories import Unranked, orders_of
+from muster._forest.rows import Rows, even_slices, part_of
+from muster._forest.staff import Here
+from muster._forest.summary import Summary
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor
 
 
@@ -120,6 +127,12 @@ def test_very_uneven_weights_do_not_blur_the_order(kind):
     assert numpy.corrcoef(ranks, effects)[0, 1] > 0.9
 
 
+def warning_of_ids(name, are_ids=True):
+    """Copied ids are, byte for byte, postcodes with equal rows. So the trees use them, and `fit` says so."""
+    return pytest.warns(UserWarning, match=f"rows with the same '{name}' are equal") if are_ids else nullcontext()
+
+
+@pytest.mark.filterwarnings("error:rows with the same")
 @pytest.mark.parametrize("copied", ["positives", "all"])
 @pytest.mark.parametrize("values", [8000, 10**9])
 def test_copied_rows_do_not_give_their_labels_away(tmp_path, copied, values):
@@ -131,12 +144,14 @@ def test_copied_rows_do_not_give_their_labels_away(tmp_path, copied, values):
     old, new = table[:10_000], table[10_000:]
     old = pandas.concat([old, *[old[old.y | (copied == "all")]] * 4])
     model = RandomForestClassifier(10, max_depth=5, max_features=None, growth="levels", random_state=0)
-    expected = answers(model.fit(old, old.y, exclude=["y"]), new)
+    with warning_of_ids("id", values > 8000):
+        expected = answers(model.fit(old, old.y, exclude=["y"]), new)
     assert roc_auc_score(new.y, numpy.array(expected)[:, 1]) > 0.8
-    assert model.feature_importances_[0] < (0.1 if values == 8000 else 0.001)  # Ids that recur by chance are noise.
+    assert values > 8000 or model.feature_importances_[0] < 0.1  # Ids that recur by chance are noise.
     for number, first in enumerate(range(0, len(old), 3333)):
         old[first : first + 3333].to_parquet(tmp_path / f"{number:02}", index=False)
-    assert answers(model.fit(tmp_path, "y"), new) == expected
+    with warning_of_ids("id", values > 8000):
+        assert answers(model.fit(tmp_path, "y"), new) == expected
 
 
 def coarse_table(values):
@@ -148,24 +163,39 @@ def coarse_table(values):
     return table[:6000], table[6000:]
 
 
+@pytest.mark.filterwarnings("error:rows with the same")
 @pytest.mark.parametrize("ends", [[6000], [4500], [6000] * 4, [5900, 5700]])
 @pytest.mark.parametrize("values", [1500, None])
 def test_small_whole_numbers_that_were_loaded_again_train_as_if_loaded_once(values, ends):
     (old, new), found = coarse_table(values), []
     for table in old, pandas.concat([old, *(old[:end] for end in ends)]):
         model = RandomForestClassifier(20, max_depth=7, growth="levels", random_state=0)
-        model.fit(table, table.label, exclude=["label"])
+        with warning_of_ids("code", not values and table is not old):
+            model.fit(table, table.label, exclude=["label"])
         found.append(roc_auc_score(new.label, model.predict_proba(new)[:, 1]))
     assert found[1] > found[0] - 0.01
-    assert values or model.feature_importances_[3] == 0
 
 
-def test_ids_get_no_importance_if_several_classes_are_oversampled():
+def test_new_ids_get_the_classes_shares_if_several_classes_are_oversampled():
     table, _ = coarse_table(None)
     y = numpy.random.default_rng(1).choice(4, len(table), p=[0.4, 0.3, 0.2, 0.1])
     rows = numpy.append(range(len(y)), numpy.random.default_rng(2).choice(numpy.flatnonzero(y), 7000))
-    model = RandomForestClassifier(3, growth="levels", random_state=0).fit(table.iloc[rows], y[rows], exclude=["label"])
-    assert model.feature_importances_[3] == 0
+    with warning_of_ids("code"):
+        model = RandomForestClassifier(10, growth="levels", random_state=0)
+        model.fit(table.iloc[rows], y[rows], exclude=["label"])
+    shares = model.predict_proba(table.assign(code="new")).mean(axis=0)
+    assert shares == pytest.approx(numpy.bincount(y[rows]) / len(rows), abs=0.02)
+
+
+def test_long_ids_that_differ_only_in_their_middle_are_told_apart():
+    (old, new), found = coarse_table(None), []
+    for form in "{:0>6}", "https://shop.example.com/{:0>6}/items/reviews/all?page=1&sort=newest&language=en&from=mail":
+        twice, model = pandas.concat([old, old]), RandomForestClassifier(5, max_depth=7, random_state=0)
+        with warning_of_ids("code"):
+            model.fit(twice.assign(code=twice.code.map(form.format)), twice.label, exclude=["label"])
+        found.append(model.predict_proba(new.assign(code="new"))[:, 1])
+    assert found[0].tolist() == found[1].tolist()
+    assert roc_auc_score(new.label, found[1]) > roc_auc_score(new.label, new.x) - 0.02
 
 
 def test_values_that_occur_once_are_known_to_new_rows():
@@ -185,16 +215,15 @@ def test_nor_do_many_copies_of_a_few_rows():
     assert roc_auc_score(y[10_000:], model.fit(X.iloc[rows], y[rows]).predict_proba(X[10_000:])[:, 1]) > 0.8
 
 
-def test_oversampling_is_noticed_beside_rows_that_are_equal_by_chance(caplog):
+def test_oversampling_is_noticed_beside_rows_that_are_equal_by_chance():
     random = numpy.random.default_rng(0)
     X = pandas.DataFrame(
         {"shop": (random.zipf(1.2, 20_000) % 20_000).astype(str), "x": random.integers(40, size=20_000)}
     )
     y = random.random(20_000) < 0.1
-    for rows in numpy.arange(20_000), numpy.append(numpy.arange(20_000), random.choice(numpy.flatnonzero(y), 16_000)):
-        with caplog.at_level(logging.INFO, "muster"):
-            RandomForestClassifier(1, max_depth=1, growth="levels").fit(X.iloc[rows], y[rows])
-        assert ("copied rows" in caplog.text) == (len(rows) > 20_000)
+    rows = numpy.append(numpy.arange(20_000), random.choice(numpy.flatnonzero(y), 16_000))
+    model = RandomForestClassifier(25, max_depth=1, max_features=None, oob_score=True, growth="levels", random_state=0)
+    assert model.fit(X.iloc[rows], y[rows]).oob_score_ < 0.55  # The labels are noise.
 
 
 def test_values_that_decide_the_target_are_learnt_though_their_rows_look_like_copies():
@@ -273,6 +302,43 @@ def test_one_file_that_has_numbers_as_text_makes_no_category_of_them(tmp_path, p
 def test_measurements_that_one_word_has_turned_into_text_are_refused():
     with pytest.raises(ValueError, match="'width' is text, but nearly all its cells are different numbers"):
         RandomForestRegressor(1).fit(pandas.DataFrame({"width": [*(numpy.arange(299) + 0.5), "broken"]}), range(300))
+
+
+@pytest.mark.parametrize("rows_to_a_code", [1, 20])
+def test_whether_codes_pass_for_measurements_does_not_depend_on_how_they_are_cut(rows_to_a_code):
+    codes = pyarrow.array([f"{code}.01" for code in range(3000)], pyarrow.large_string())
+    which = numpy.tile(numpy.arange(3000), rows_to_a_code)
+    rows = Rows(numpy.zeros((len(which), 1), "f4"), which % 2, None)
+
+    def outcome(cuts):
+        slices = even_slices(len(which), cuts)
+        bundles = [Unranked(own.start, part_of(rows, own), [Texts.of(codes, which[own])]) for own in slices]
+        try:
+            return orders_of(Here(1), "", bundles, 0, Summary.of(rows), 2, {0: "code"}).by_feature[0].ranks.tolist()
+        except ValueError as error:
+            return str(error)
+
+    assert outcome(1) == outcome(7) == outcome(100)
+    assert ("different numbers" in outcome(100)) == (rows_to_a_code == 1)
+
+
+def customers(values, rows):
+    random = numpy.random.default_rng(rows)
+    which = random.integers(values, size=rows)
+    effects = numpy.random.default_rng(0).normal(size=values)
+    X = pandas.DataFrame({"customer": which.astype(str), "id": random.random(rows).astype("f4").view("i4").astype(str)})
+    return X, effects[which] + 0.3 * random.normal(size=rows)
+
+
+@pytest.mark.filterwarnings("error:.* has more values")
+@pytest.mark.parametrize("values", [950, 1050, 3800, 8000])
+def test_a_column_with_more_values_than_a_first_count_keeps_is_learnt_as_far_as_there_is_room(monkeypatch, values):
+    monkeypatch.setattr(tally, "MOST_VALUES", 1000)
+    monkeypatch.setattr(tally, "MOST_RECOUNTED", 4000)
+    model, kept_share = RandomForestRegressor(2, max_depth=7, random_state=0), min(1, 4000 / values)
+    with pytest.warns(UserWarning, match=r"'customer' has more values .* [45]\d%") if kept_share < 1 else nullcontext():
+        model.fit(*customers(values, 10 * values))
+    assert model.score(*customers(values, 20_000)) > 0.85 * kept_share
 
 
 def test_codes_keep_their_ranks_if_they_lose_leading_zeros_or_become_floats():

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy
 
+from .._scrambling import scramble as scramble
 from .loops.layout import Array as Array
 from .recipe import Recipe
 
@@ -179,10 +180,3 @@ def joined(parts: Sequence[Rows]) -> Rows:
 
 def power_of_two_above(number: float) -> float:
     return math.ldexp(1, math.frexp(number)[1])
-
-
-def scramble(numbers: Array) -> Array:
-    for factor in (0x9E3779B97F4A7C15, 0xD6E8FEB86659FD93):
-        numbers = numbers * numpy.uint64(factor)
-        numbers ^= numbers >> 32
-    return numbers
