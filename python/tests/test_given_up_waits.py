@@ -30,17 +30,19 @@ def is_refused():
     return pytest.raises(RuntimeError, match=r"could count a party twice.*wait_as\(party, round\)")
 
 
-def test_a_barrier_where_an_arrival_was_given_up_takes_no_anonymous_wait_from_any_thread(run, client):
+def test_a_barrier_where_an_arrival_was_given_up_takes_no_anonymous_arrival_from_any_thread(run, client):
     barrier = client.barrier("b", 4)
     client.ready()
     give_up(client.with_deadline(0.1).barrier("b", 4).wait)
-    for wait in (barrier.wait, lambda: on_new_thread(barrier.wait)):
+    for wait in (barrier.wait, barrier.arrive, lambda: on_new_thread(barrier.wait)):
         with is_refused():
             wait()
     assert client.barrier("another", 1).wait() == 0
-    assert (barrier.arrive(), barrier.arrive_as("ada", 0), barrier.wait_as("bob", 0), barrier.wait_for(0)) == (0,) * 4
-    with is_refused():  # Its party has not heard that it was released.
+    assert (barrier.arrive_as("ada", 0), barrier.arrive_as("bob", 0), barrier.wait_as("cyd", 0)) == (0,) * 3
+    assert barrier.wait_for(0) == 0
+    with is_refused():  # Its party may not have heard that it was released.
         barrier.wait()
+    assert barrier.arrive_as("dan", 1) == 1
 
 
 def test_the_refusal_ends_when_the_arrival_is_known_to_be_withdrawn(client):

@@ -62,6 +62,9 @@ def _begins_block(frame: FrameType) -> bool:
 class Delivery:
     """Something that is held under a lease. Use it in a `with` block, or pass `lease` to its object's methods."""
 
+    #: Another thread or task than its user may have received it.
+    _on_use: Callable[[], None] | None = None
+
     def __init__(self, source: Target[Any], lease: int | None, value: Any) -> None:
         self._lease = lease
         self._value = value
@@ -79,6 +82,8 @@ class Delivery:
     @property
     def value(self) -> Any:
         """What a block gets: a queue's item, or a semaphore's lease."""
+        if self._on_use is not None:
+            self._on_use()
         self._custody.is_known = True
         return self._value
 

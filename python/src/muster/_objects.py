@@ -215,7 +215,7 @@ class Latch(SharedObject[Form]):
 
 
 class Barrier(SharedObject[Form]):
-    """A cyclic barrier. After a missed deadline or an interrupt an arrival still counts, so a new wait is refused.
+    """A cyclic barrier. After a missed deadline or an interrupt an arrival still counts, so another is refused.
 
     A round's first arrival fixes its number of parties, so a fleet that changes takes a new handle for each round.
     """

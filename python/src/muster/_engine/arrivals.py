@@ -47,17 +47,16 @@ class _AtBarrier(SingleCall):
 
 
 class AnonymousArrival(_AtBarrier):
-    """Nothing tells a party's repeat from another party's wait, so a barrier that is in doubt takes neither."""
+    """Nothing tells a party's repeat from another party's arrival, so a barrier that is in doubt takes neither."""
 
     def work(self) -> Course[Any]:
         barrier, in_doubt = self.request.object_name, self.given_up.in_doubt
-        is_new_wait = self.request.effect == "arrival" and not self.call.request_id
-        if is_new_wait and (barrier in in_doubt or len(in_doubt) >= _MOST_BARRIERS):
+        if not self.call.request_id and (barrier in in_doubt or len(in_doubt) >= _MOST_BARRIERS):
             where = f"barrier '{barrier}'" if barrier in in_doubt else f"each of {_MOST_BARRIERS} barriers"
             raise misuse(
-                f"an anonymous arrival at {where} was given up on this client and may count, so this wait could count "
-                "a party twice. Name the party, as in wait_as(party, round), use arrive and wait_for, or keep the "
-                "wait's task and do not give it up"
+                f"an anonymous arrival at {where} was given up on this client and may count, so another could count "
+                "a party twice. Name the party in every round, as in wait_as(party, round). To go on waiting for this "
+                "round, use wait_for(round) alone"
             )
         return super().work()
 

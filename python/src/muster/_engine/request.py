@@ -5,7 +5,7 @@ from __future__ import annotations
 from .._errors import DidNotHappenError, Status
 from .._typing import TYPE_CHECKING, Any, Callable, Generic, Literal, NamedTuple, TypeVar, cast
 from .._wire import frames
-from .effect import MethodEffect
+from .effect import READS, MethodEffect
 from .timing import NEVER
 
 if TYPE_CHECKING:
@@ -58,6 +58,8 @@ class Request(Generic[T]):
     #: How many exceptions signal handlers had raised when it was asked for, and whether they run on that thread.
     signals_raised = 0
     meets_signals = False
+    #: The queue of an item that its caller holds through an unnamed client, and that a rerun need not get.
+    holds_item_of: str | None = None
     done = False
     value: Any = None
     error: Exception | None = None
@@ -90,6 +92,10 @@ class Request(Generic[T]):
 
     def may_wait(self) -> bool:
         return any(link.kind in WAITS for link in self.links) if self.links else self.kind in WAITS
+
+    def changes(self) -> list[bytes]:
+        """Those of its operations that may change something."""
+        return [each.operation for each in self.links or (self,) if each.effect not in READS]
 
     def longest_wait(self) -> float:
         """Each of a chain's waits may take the whole limit."""

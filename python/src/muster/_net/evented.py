@@ -128,7 +128,7 @@ class AsyncioDriver(Driver):
         if self._last_put_off is not None:
             return True
         if self.engine.tracker.program is None:
-            return bool(self._callers) and request.effect in ("arrival", "delete")
+            return bool(self._callers) and request.effect in ("arrival", "arrive", "delete")
         # With a head start, a wait might end in time to spare the calls that were begun with it their refusal.
         return bool(self._callers) or request.may_wait()
 

@@ -181,6 +181,75 @@ class InterruptsTest {
         assertThat(cluster.takeAll()).map(each -> each.call().identity()).containsExactly("ada/claim", "ada/claim");
     }
 
+    static Stream<Named<Action>> waysToLeaveADerivedFuture() {
+        return Stream.concat(
+                waysToStopWaiting(),
+                Stream.of(
+                        Named.of("cancel", future -> future.cancel(true)),
+                        Named.of("orTimeout", future -> assertThatThrownBy(future.orTimeout(0, SECONDS)::join))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("waysToLeaveADerivedFuture")
+    void norIsACallRepeatedWhoseCallerLeftADerivedFuture(Action leave) throws Exception {
+        var add = trees.incrementAndGetAsync();
+        Received sent = cluster.next();
+        leave.on(add.thenApply(count -> count + 1).thenApply(String::valueOf));
+        assertRefused(trees.incrementAndGetAsync());
+        sent.answer(1);
+        assertRefused(trees.incrementAndGetAsync());
+
+        assertThat(add.join()).isEqualTo(1);
+        assertNextAddIs("ada#2");
+    }
+
+    @Test
+    void aProgramMayPollADerivedFutureWhoseStagesMakeEqualCalls() {
+        var twice = trees.incrementAndGetAsync().thenCompose(first -> trees.incrementAndGetAsync());
+        for (long count = 1; count <= 2; count++) {
+            timeOut(twice);
+            cluster.next().answer(count);
+        }
+
+        assertThat(twice.join()).isEqualTo(2);
+        assertNextAddIs("ada#3");
+    }
+
+    @Test
+    void aCallThatAnotherThreadHasHadUnderWayForAWhileIsNotRepeated() {
+        addOnAnotherThread();
+        Received sent = cluster.next();
+        cluster.run(50);
+
+        assertThatThrownBy(trees.incrementAndGetAsync()::join).hasMessageContainingAll("might run twice", "step key");
+        assertThat(ada.chainAsync(InterruptsTest::addLeafAndTree)).isCompletedExceptionally();
+        sent.answer(1);
+        assertNextAddIs("ada#2");
+    }
+
+    @Test
+    void threadsThatBeginTogetherOrTakeTurnsAndOneThatPipelinesMakeEqualCalls() {
+        var first = trees.incrementAndGetAsync();
+        cluster.run(1000);
+        var pipelined = trees.incrementAndGetAsync();
+        var together = addOnAnotherThread();
+        cluster.next().answer(1);
+        cluster.run(1000);
+        var inTurn = addOnAnotherThread();
+        for (long count = 2; count <= 4; count++) {
+            cluster.next().answer(count);
+        }
+
+        assertThat(Stream.of(first, pipelined, together, inTurn))
+                .map(CompletableFuture::join)
+                .containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    private CompletableFuture<Long> addOnAnotherThread() {
+        return CompletableFuture.supplyAsync(trees::incrementAndGetAsync, task -> new Thread(task).start())
+                .join();
+    }
+
     private static CompletableFuture<Long> addLeafAndTree(Muster next) {
         next.counter("leaves").incrementAndGetAsync();
         return next.counter("trees").incrementAndGetAsync();

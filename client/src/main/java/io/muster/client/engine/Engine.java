@@ -14,10 +14,12 @@ import io.muster.client.engine.calls.Calls;
 import io.muster.client.engine.calls.EncodedOperation;
 import io.muster.client.engine.calls.Environment;
 import io.muster.client.engine.calls.OpenRequests;
+import io.muster.client.engine.calls.ReceivedItems;
 import io.muster.client.engine.calls.Request;
 import io.muster.client.engine.calls.Request.Kind;
 import io.muster.client.engine.calls.Result;
 import io.muster.client.engine.leases.LeaseHolder;
+import io.muster.client.engine.leases.LeaseName;
 import io.muster.client.engine.leases.OwedCalls;
 import io.muster.client.engine.leases.OwnLeases;
 import io.muster.client.engine.named.NamedClient;
@@ -27,6 +29,7 @@ import io.muster.client.engine.transport.ClientTransport;
 import io.muster.client.engine.transport.LearnedCluster;
 import io.muster.client.engine.transport.Settings;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.eras.SeenEras;
 import java.time.Duration;
@@ -71,6 +74,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Wil
     private final SpareConnection spare;
     private final Wills wills;
     private final TaskHistory taskHistory = new TaskHistory();
+    private final long serial = ReceivedItems.nextSerial();
 
     private @Nullable Leasing leasing;
     private @Nullable CompletableFuture<?> room;
@@ -110,6 +114,10 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Wil
 
     /** Starts a request. If the queue is over its bound, returns something for the caller's thread to wait for. */
     public @Nullable CompletableFuture<?> submit(Request<?> request) {
+        if (named != null) {
+            request.askedBy = Thread.currentThread();
+            request.holdsItemOf = ReceivedItems.queueHeldSince(serial);
+        }
         handle(now -> admit(request, false, now));
         return request.room == null ? null : CompletableFuture.anyOf(request.room, request);
     }
@@ -137,6 +145,12 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Wil
         if (named != null) {
             named.noteUnread(request);
         }
+    }
+
+    @Override
+    public synchronized boolean holds(String queue, long lease) {
+        return leasing != null
+                && leasing.leases.holds(new LeaseName(LeaseCalls.QUEUE, queue, lease), environment.nanoTime());
     }
 
     /** Blocks while leases and items are being given back, and throws if an item is left over. A thread that may not, logs that. */

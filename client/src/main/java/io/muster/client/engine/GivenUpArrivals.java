@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The arrivals that may count although their callers were told no outcome. Nothing shows whether a later anonymous wait
- * comes from the same party, which it would count twice, so such waits are refused.
+ * The arrivals that may count although their callers were told no outcome. Nothing shows whether a later anonymous
+ * arrival comes from the same party, which it would count twice, so such arrivals are refused.
  */
 final class GivenUpArrivals {
     private static final int MOST_NAMED = 1024;
@@ -43,9 +43,9 @@ final class GivenUpArrivals {
         this.calls = calls;
     }
 
-    /** Throws if the operation is a wait that must be refused. */
+    /** Throws if the operation is an arrival that must be refused. */
     void check(EncodedOperation operation) {
-        if (operation.effect != MethodEffect.ANONYMOUS_WAIT || byBarrier.isEmpty()) {
+        if (byBarrier.isEmpty() || !operation.effect.arrives() || operation.effect == MethodEffect.NAMED_ARRIVAL) {
             return;
         }
         if (isInDoubt(operation.object) || byBarrier.size() >= MOST_BARRIERS) {
@@ -53,8 +53,8 @@ final class GivenUpArrivals {
                     ? "barrier '" + operation.object + "'"
                     : "each of " + MOST_BARRIERS + " barriers";
             throw new IllegalStateException("an anonymous arrival at " + where + " was given up on this client and "
-                    + "may count, so this wait could count a party twice. Name the party, as in await(party, round), "
-                    + "use arrive and awaitRound, or keep the wait's future and do not give it up");
+                    + "may count, so another could count a party twice. Name the party in every round, as in "
+                    + "await(party, round). To go on waiting for this round, use awaitRound alone");
         }
     }
 

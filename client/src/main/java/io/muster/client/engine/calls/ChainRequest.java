@@ -13,9 +13,12 @@ final class ChainRequest<T> extends Request<T> {
     private final CompletableFuture<T> result;
 
     ChainRequest(Owner owner, CallOptions options, Kind kind, Chain chain, CompletableFuture<T> result) {
-
-        super(owner, options, kind, ignored -> result.copy().join()); // To join a link would count as reading it.
-
+        // To join a link, or a future that is derived from one, would count as reading it.
+        super(
+                owner,
+                options,
+                kind,
+                ignored -> completedFuture(0).thenCompose(any -> result).join());
         this.result = result;
         body = chain;
         for (int i = 0; i < chain.count(); i++) {

@@ -29,6 +29,11 @@ public class Request<T> extends CompletableFuture<T> {
         /** The request has not been given up, but its caller may never see its outcome. */
         void noteUnread(Request<?> request);
 
+        /** Whether it still has the lease that it gave a caller. */
+        default boolean holds(String queue, long lease) {
+            return false;
+        }
+
         /** Throws on a thread that cannot wait for a reply. */
         void checkMayBlock();
     }
@@ -99,6 +104,20 @@ public class Request<T> extends CompletableFuture<T> {
 
     /** Whether a caller has been given its outcome. */
     public volatile boolean isRead;
+
+    /** Whether a future that was derived from it has ended without its outcome. */
+    volatile boolean isCutOff;
+
+    /** The thread that made it, and the one that is running its callbacks. */
+    public @Nullable Thread askedBy;
+
+    public volatile @Nullable Thread deliveredBy;
+
+    /** Set before it is delivered, if its caller then holds a queue's item. */
+    public ReceivedItems.@Nullable Receipt receipt;
+
+    /** The queue of an item that its caller holds through an unnamed client, and that a rerun need not get. */
+    public @Nullable String holdsItemOf;
 
     /** The request that the engine gets for it, which for a chain's link is the chain's. */
     public Request<?> whole = this;
@@ -183,8 +202,20 @@ public class Request<T> extends CompletableFuture<T> {
         try {
             return super.join();
         } finally {
-            isRead = true;
+            noteRead();
         }
+    }
+
+    void noteRead() {
+        isRead = true;
+        if (receipt != null) {
+            ReceivedItems.add(receipt);
+        }
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        return new DerivedFuture<>(this);
     }
 
     @Override
@@ -307,9 +338,24 @@ public class Request<T> extends CompletableFuture<T> {
     }
 
     /** Runs the caller's callbacks, so the engine's lock must not be held. */
-    @SuppressWarnings("NullAway")
-    public // Each converter knows whether its method can return null.
-    void deliver() {
+    public void deliver() {
+        ReceivedItems.Receipt forCallbacks = getNumberOfDependents() > 0 ? receipt : null;
+        deliveredBy = Thread.currentThread();
+        if (forCallbacks != null) {
+            ReceivedItems.add(forCallbacks);
+        }
+        try {
+            completeWithOutcome();
+        } finally {
+            deliveredBy = null;
+            if (forCallbacks != null) {
+                ReceivedItems.remove(forCallbacks);
+            }
+        }
+    }
+
+    @SuppressWarnings("NullAway") // Each converter knows whether its method can return null.
+    private void completeWithOutcome() {
         Object result = value;
         value = null; // A request that waited may be in the old generation, where it keeps this alive long after its
         // end.

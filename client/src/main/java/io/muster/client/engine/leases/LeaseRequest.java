@@ -4,6 +4,7 @@ import io.muster.client.engine.calls.Call;
 import io.muster.client.engine.calls.Handler;
 import io.muster.client.engine.calls.MethodEffect;
 import io.muster.client.engine.calls.OpenRequests;
+import io.muster.client.engine.calls.ReceivedItems;
 import io.muster.client.engine.calls.Request;
 import io.muster.client.engine.calls.Result;
 import io.muster.protocol.LeaseCalls;
@@ -43,6 +44,9 @@ public class LeaseRequest extends Handler {
 
     /** The result is the object's: the lease's number, or a list of that and the item. */
     public void granted(OwnLease granted, Object result, long now) {
+        if (terms.effect() == MethodEffect.RECEIVE && terms.type().equals(LeaseCalls.QUEUE)) {
+            request.receipt = new ReceivedItems.Receipt(request.owner, terms.object(), granted.number);
+        }
         succeed(result instanceof List<?> withItems ? withItems.subList(0, 2) : result);
     }
 

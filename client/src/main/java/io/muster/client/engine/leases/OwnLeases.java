@@ -38,7 +38,10 @@ public final class OwnLeases {
     /** Those that this client may have given a term that nobody would want to wait out, and when that would end. */
     private final Map<LeaseName, Long> longTerms = new HashMap<>(0);
 
-    private int longTermsAtLastSweep;
+    /** When the terms end that it has given, whether long or short. */
+    private final Map<LeaseName, Long> terms = new HashMap<>(0);
+
+    private int termsAtLastSweep;
 
     /** What keys begin with, and when the last was drawn. */
     private long holder;
@@ -108,11 +111,16 @@ public final class OwnLeases {
     /** Does nothing if the lease is not this client's. */
     void forget(LeaseName name) {
         longTerms.remove(name);
+        terms.remove(name);
         endRenewals(granted.remove(name));
     }
 
     boolean isRenewing(LeaseName name) {
         return granted.containsKey(name);
+    }
+
+    public boolean holds(LeaseName name, long now) {
+        return isRenewing(name) || now < terms.getOrDefault(name, now);
     }
 
     boolean hasLongTerm(LeaseName name) {
@@ -123,9 +131,11 @@ public final class OwnLeases {
         if (termMillis > LeaseCalls.TERM_MILLIS) {
             longTerms.put(name, now + termMillis * MILLIS);
         }
-        if (longTerms.size() > 2 * longTermsAtLastSweep) { // Other clients may end them, unknown to this one.
+        terms.put(name, now + termMillis * MILLIS);
+        if (terms.size() > 2 * termsAtLastSweep) { // Other clients may end them, unknown to this one.
             longTerms.values().removeIf(end -> end < now);
-            longTermsAtLastSweep = longTerms.size();
+            terms.values().removeIf(end -> end < now);
+            termsAtLastSweep = terms.size();
         }
     }
 

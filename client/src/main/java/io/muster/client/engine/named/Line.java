@@ -4,8 +4,10 @@ import io.muster.client.engine.calls.Call;
 import io.muster.client.engine.calls.LinkedItems;
 import io.muster.client.engine.calls.OpenRequests;
 import io.muster.client.engine.calls.Request;
+import io.muster.client.engine.calls.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * have ended, so one numbered call or chain is under way at a time.
  */
 final class Line extends LinkedItems<Line.Entry> {
+    /** Equal calls that begin within this time of each other are meant as several. A repeat follows a wait. */
+    private static final long TOGETHER = 50 * Time.MILLIS;
+
     /** The keys that were used before the first request in the line. */
     final StepKeys keys = new StepKeys();
 
@@ -23,6 +28,11 @@ final class Line extends LinkedItems<Line.Entry> {
     private int inOrder;
 
     private long queuedBytes;
+
+    /** When the last of those joined, and the last that was settled ahead of others. */
+    private long joinedAt;
+
+    private @Nullable Request<?> settledAhead;
 
     interface Starter {
         /** The request may send from now on. */
@@ -68,12 +78,39 @@ final class Line extends LinkedItems<Line.Entry> {
                                 + "calls of concurrent jobs step keys, or give each job a name of its own");
             }
         }
+        if (inOrder > 0 && now - joinedAt >= TOGETHER) {
+            refuseARepeat(entry.request);
+        }
+        joinedAt = now;
         joinAsStep(entry);
         entry.isInOrder = true;
         entry.starter = starter;
         inOrder++;
         queuedBytes += Call.weightOf(entry.request.body);
         startFirst(now);
+    }
+
+    /**
+     * Nothing shows that a program has stopped waiting for another thread, whose call goes on. But threads that have been
+     * taking turns at an equal call are not repeating it.
+     */
+    private void refuseARepeat(Request<?> request) {
+        for (Entry ahead = newest(); ahead != null; ahead = ahead.older) {
+            if (ahead.request.holdsNumber
+                    && !Objects.equals(ahead.request.askedBy, request.askedBy)
+                    && shareAChange(request, ahead.request)
+                    && (settledAhead == null || !shareAChange(request, settledAhead))) {
+                throw new IllegalStateException(
+                        request.describe() + " equals a call that another thread has under way, "
+                                + "so it might run twice. If you stopped waiting for that one, let it end and then resume, and "
+                                + "limit calls by withDeadline. If both are meant, give each a step key");
+            }
+        }
+    }
+
+    private static boolean shareAChange(Request<?> one, Request<?> other) {
+        return UnreadCalls.changesOf(one)
+                .anyMatch(change -> UnreadCalls.changesOf(other).anyMatch(change::equals));
     }
 
     void joinAsStep(Entry entry) {
@@ -94,6 +131,7 @@ final class Line extends LinkedItems<Line.Entry> {
         unlink(entry);
         waits -= entry.request.kind.waits() ? 1 : 0;
         inOrder -= entry.isInOrder ? 1 : 0;
+        settledAhead = inOrder == 0 ? null : settledAhead;
         queuedBytes -= entry.starter == null ? 0 : Call.weightOf(entry.request.body);
         startFirst(now);
     }
@@ -103,6 +141,7 @@ final class Line extends LinkedItems<Line.Entry> {
         keys.clear();
         if (inOrder > 1) {
             open.noteProgress(now);
+            settledAhead = entry.request;
         }
         leave(entry, now);
     }

@@ -41,6 +41,13 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
     @Override
     public void enter(Line.Starter starter, long now) {
         series.unread.check(request);
+        if (request.holdsItemOf != null
+                && UnreadCalls.changesOf(request).findAny().isPresent()) {
+            throw new IllegalStateException(request.describe() + " is a numbered change, made while an item of queue '"
+                    + request.holdsItemOf
+                    + "' is held. A rerun receives other items, and its change would be taken for "
+                    + "this one's repeat. Make it a step whose key names the item, or take the item with this client");
+        }
         request.holdsNumber = true;
         waiting = starter;
         line.join(this, this, now);

@@ -2,6 +2,7 @@ package io.muster.client.engine.named;
 
 import io.muster.client.engine.calls.CallBody;
 import io.muster.client.engine.calls.EncodedOperation;
+import io.muster.client.engine.calls.MethodEffect;
 import io.muster.client.engine.calls.Request;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -48,11 +49,20 @@ final class UnreadCalls {
         requests.clear();
     }
 
+    /** Those of its operations that may change something. */
+    static Stream<EncodedOperation> changesOf(Request<?> request) {
+        return request.kind == Request.Kind.READ
+                ? Stream.empty()
+                : operationsOf(request.body)
+                        .filter(each -> each.effect != MethodEffect.READ && each.effect != MethodEffect.WATCH);
+    }
+
     private static Stream<EncodedOperation> operationsOf(CallBody body) {
         return IntStream.range(0, body.count()).mapToObj(body::operation);
     }
 
     private static boolean isUnread(Request<?> request) {
-        return request.whole.holdsNumber && !request.isRead && !request.whole.isRead;
+        boolean isInItsCallback = Thread.currentThread().equals(request.whole.deliveredBy);
+        return request.whole.holdsNumber && !request.isRead && !request.whole.isRead && !isInItsCallback;
     }
 }

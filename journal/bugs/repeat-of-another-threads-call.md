@@ -1,0 +1,29 @@
+# A named call that was repeated after `to_thread` counted twice
+
+**Found by** the independent test of suspected wrong answers, as `suspects/repeat-after-to-thread-counts-twice` (A31).
+
+**How it showed.** A named worker timed out on `asyncio.to_thread(counter.add)` while its node was paused, and repeated the call. The counter was 2.
+
+**Cause.** The thread's call goes on, and the repeat queued behind it under the next number.
+
+**Options.** The client sees the same calls from this program as from two threads that each mean to add 1, which the manual allows.
+
+| Option | Result |
+|---|---|
+| Let the repeat join the first call | It swallows a call that was meant. |
+| Refuse every equal call while one is under way | It refuses `gather` of equal adds, pools of threads that count, and Java's pipelines. |
+| Find the caller's future on the stack, and see whether it was cancelled | It rests on private fields of `asyncio` and `concurrent.futures`, and a timeout of `Future.result` or `asyncio.wait` leaves no mark there. |
+| Refuse an equal change only where it looks like a repeat | Chosen. |
+
+**Fix.** A repeat follows a wait. So both clients refuse a numbered change, alone or in a chain, that equals one under way, if no call has joined the line for 50 ms, and the last call to be settled ahead of others was not that same change.
+Calls that begin together pass, and so do callers that take turns at one call, however long a node then stalls. In Java, a thread's own asynchronous calls never refuse each other.
+The line is searched at most once in 50 ms.
+
+Java can see more. A future from `thenApply` or the like is now a `DerivedFuture`, whose timeout, interrupt or cancellation marks its call as unread. That refusal lasts beyond the call's answer, and needs no clock.
+
+**What cannot be seen.** `add(); add()` on two threads, one after the other, is a sound program. A program that drops the first result and repeats the call after it has ended makes the same calls at the same times.
+So does one that gives up within 50 ms, beside two threads that begin together. No client can serve one of each pair and refuse the other.
+
+**Cost.** A sound program is refused if a thread begins an equal change while another's has been stalled for 50 ms. The refusal changes nothing, and says to use steps.
+
+**Tests.** `test_doubtful_changes.py`, and the tests of derived futures and of other threads in `InterruptsTest`.

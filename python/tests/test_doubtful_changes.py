@@ -1,0 +1,136 @@
+"""Numbered changes that could count twice or not at all are refused, and the programs that resemble them go on."""
+
+import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import eventually
+
+import muster
+
+
+def is_refused(why):
+    return pytest.raises(RuntimeError, match=why)
+
+
+def add(worker):
+    return worker.counter("rows").add()
+
+
+def add_in_chain(worker):
+    with worker.chain() as chain:
+        chain.counter("other").get()
+        chain.counter("rows").add()
+
+
+@pytest.mark.parametrize(("first", "repeat"), [(add, add), (add, add_in_chain), (add_in_chain, add)])
+def test_a_call_that_another_thread_has_under_way_is_not_repeated(run, client, proxy, first, repeat):
+    with (
+        muster.Client(proxy.address, nodes="only-given", namespace=run, name="ada") as ada,
+        ThreadPoolExecutor() as pool,
+    ):
+        ada.counter("connected").get()
+        proxy.lose_replies = True
+        left = pool.submit(first, ada)
+        eventually(lambda: client.counter("rows").get())
+        time.sleep(0.06)
+        with is_refused("might run twice.*with_deadline.*step key"):
+            repeat(ada)
+        proxy.cut()
+        left.result()
+        assert add(ada) == 2
+
+
+def test_nor_is_one_that_another_task_has_under_way(run, client, proxy):
+    async def work():
+        async with muster.AsyncClient(proxy.address, nodes="only-given", namespace=run, name="ada") as ada:
+            await ada.counter("connected").get()
+            proxy.lose_replies = True
+            left = asyncio.ensure_future(add(ada))
+            await asyncio.to_thread(eventually, lambda: client.counter("rows").get())
+            await asyncio.wait([left], timeout=0.06)
+            with is_refused("might run twice"):
+                await add(ada)
+            proxy.cut()
+            assert (await left, await add(ada)) == (1, 2)
+
+    asyncio.run(work())
+
+
+def test_tasks_that_begin_together_make_equal_calls_however_slowly_they_go_on(run):
+    async def count(ada, pause):
+        for _ in range(3):
+            await add(ada)
+            time.sleep(pause)
+
+    async def work():
+        async with muster.AsyncClient(namespace=run, name="ada") as ada:
+            await asyncio.gather(*(count(ada, 0.06 * number) for number in range(3)))
+            assert await ada.counter("rows").get() == 9
+
+    asyncio.run(work())
+
+
+RECEIVES = {
+    "one": lambda files: files.receive(),
+    "many": lambda files: files.receive_many(2),
+    "short ttl": lambda files: files.receive(ttl=9),
+    "long ttl": lambda files: files.receive_many(2, ttl=600),
+}
+FOR_AN_ITEM = "queue 'files' is held.*a step whose key names the item"
+
+
+@pytest.mark.parametrize("receive", RECEIVES.values(), ids=RECEIVES)
+def test_no_numbered_change_is_made_while_an_unnamed_clients_item_is_held(run, client, receive):
+    client.queue("files").put("a")
+    with muster.Client(namespace=run, name="ada") as ada:
+        with receive(client.queue("files")):
+            for change in (add, add_in_chain, lambda worker: worker.queue("other").poll()):
+                with is_refused(FOR_AN_ITEM):
+                    change(ada)
+            assert add(ada.step("a")) == ada.counter("rows").get() == 1
+        assert add(ada) == 2
+
+
+def test_nor_when_the_item_is_received_by_name_or_on_another_thread(run, client):
+    client.queue("files").put_all(["a", "b"])
+    with muster.Client(namespace=run, name="ada") as ada, ThreadPoolExecutor() as pool:
+        lease, _ = client.object("queue", "files").wait("receive")
+        with is_refused(FOR_AN_ITEM):
+            add(ada)
+        pool.submit(client.queue("files").confirm, lease).result()
+        assert add(ada) == 1
+        with pool.submit(client.queue("files").receive).result(), is_refused(FOR_AN_ITEM):
+            add(ada)
+
+
+def test_an_item_binds_the_task_that_holds_it_and_no_other(run, client):
+    async def work():
+        async with muster.AsyncClient(namespace=run) as plain, muster.AsyncClient(namespace=run, name="ada") as ada:
+            holding, counted = asyncio.Event(), asyncio.Event()
+
+            async def hold():
+                async with plain.queue("files").receive():
+                    with is_refused(FOR_AN_ITEM):
+                        await add(ada)
+                    holding.set()
+                    await counted.wait()
+
+            async def count():
+                await holding.wait()
+                assert await add(ada) == 1
+                counted.set()
+
+            async with plain.queue("files").receive():
+                pass
+            await asyncio.gather(hold(), count())
+
+    client.queue("files").put_all(["a", "b"])
+    asyncio.run(work())
+
+
+def test_a_client_that_is_made_for_an_item_numbers_its_changes(run, client):
+    client.queue("files").put("a")
+    with client.queue("files").receive() as file, muster.Client(namespace=run, name=f"file-{file}") as own:
+        assert add(own) == 1
