@@ -168,7 +168,7 @@ def test_common_values_with_one_mean_stay_apart_and_keep_one_rank(values):
 def test_an_unseen_value_stands_with_the_rare_ones_and_a_gap_is_a_value():
     cells = ["usual"] * 100 + [None] * 100 + list(map(str, range(100)))
     order = order_of(cells, numpy.repeat([1.0, 0.0, 2.0], 100))
-    gap, spelt_gap, usual, rare, unseen = ranks_for_new(order, [None, "nan", "usual", "7", "unseen"])
+    gap, spelt_gap, usual, rare, unseen = ranks_for_new(order, [None, "", "usual", "7", "unseen"])
     assert gap == spelt_gap < usual < rare == unseen
 
 

@@ -461,7 +461,7 @@ def test_the_features_are_logged_and_asked_of_whoever_predicts(caplog):
     assert "'id' has 0 values of its own, and 100.0% of the rows have rarer ones" in caplog.text
     with pytest.raises(ValueError, match=r"one column for each of \['id'\]"):
         model.predict(NEW[["price"]])
-    with pytest.raises(ValueError, match=r"\['price'\] must hold numbers"):
+    with pytest.raises(ValueError, match="'price' must hold numbers"):
         model.predict(NEW.assign(price="dear"))
     with pytest.raises(ValueError, match="needs a data frame"):
         model.predict([[1, "a"]])
@@ -503,9 +503,9 @@ def test_intervals_in_an_arrow_table_are_those_of_pandas():
 def test_a_category_that_is_spelt_otherwise_throughout_gives_a_warning():
     X = pandas.DataFrame({"shop": list("abcde") * 20, "id": list(map(str, range(100)))})
     model = RandomForestRegressor(1, bootstrap=False).fit(X, [0, 3, 1, 2, 4] * 20)
-    model.predict(X.assign(id="new" + X.id, shop=["a", *X.shop.str.upper()[1:]]))
-    with pytest.raises(UserWarning, match="none of the 5 values of 'shop', such as 'A'"):
-        model.predict(X.assign(shop=[None, *X.shop.str.upper()[1:]][::-1]).sort_values("shop"))
+    model.predict(X.assign(id="new" + X.id, shop=[*X.shop[:90], *X.shop.str.upper()[90:]]))
+    with pytest.raises(UserWarning, match="values of 'shop' in 99 of 100 rows, such as 'A'"):
+        model.predict(X.assign(shop=["a", *X.shop.str.upper()[1:]]))
 
 
 @pytest.mark.parametrize("gaps", [[], [numpy.nan]])

@@ -14,6 +14,7 @@ import pyarrow.parquet
 import pytest
 from conftest import output_of, python
 
+from muster._categories.texts import Texts
 from muster._lake import open_table
 
 TABLE = pandas.DataFrame({"a": range(6), "town": ["Ayr", None, "Ely"] * 2, "label": [0, 0, 1, 1, 2, 2]})
@@ -29,8 +30,8 @@ def frame_of(table, pieces):
         if (cells := table.read(piece)).row_count:
             frame = pandas.DataFrame(cells.numbers(table.numeric), columns=table.numeric)
             for name in table.categories:
-                values, which = cells.texts(name)
-                frame[name] = numpy.array([*values.to_pylist(), "gap"])[which]
+                values, which = Texts.of(*cells.texts(name))
+                frame[name] = numpy.array([value or "gap" for value in values.to_pylist()])[which]
             labels, which = cells.labels()
             frames.append(frame[list(table.features)].assign(label=numpy.array(labels.texts)[which]))
     return pandas.concat(frames).to_dict("list")

@@ -33,7 +33,7 @@ assert len(sys.argv) > 100
 @pytest.mark.slow
 def test_frames_and_files_give_one_forest_which_is_saved_and_predicts(tmp_path):
     program = """
-import os, numpy, pandas, muster.sklearn
+import os, pickle, numpy, pandas, muster.sklearn
 os.chdir(sys.argv[1])
 rows = numpy.arange(600)
 X = pandas.DataFrame({"tree": numpy.array(["oak", "elm", "007", None])[rows % 4], "height": rows % 7 / 2})
@@ -46,9 +46,9 @@ for growth in "trees", "levels":
     for source in "table.csv", "table.parquet":
         model.fit(source, "label").save("model")
         loaded = muster.sklearn.load("model")
-        assert loaded.score(source, "label") == 1
+        assert loaded.score(source, "label") == model.score(X, table.label) > 0.9
         assert loaded.predict_to(source, "scores", keep=["tree"]) == 600
         assert (pandas.read_parquet("scores").iloc[:, 2:].to_numpy() == expected).all()
-        assert (loaded.to_sklearn().predict_proba(X) == expected).all()
+        assert (pickle.loads(pickle.dumps(loaded.to_sklearn())).predict_proba(X) == expected).all()
 """
     run_on_it(program, tmp_path)

@@ -12,7 +12,7 @@ import muster
 ERRORS = (ROOT / "docs/errors.md").read_text(encoding="utf-8")
 
 #: The client catches these itself.
-NEVER_SEEN = {"Closed", "MalformedError", "RequestFailedError"}
+NEVER_SEEN = {"Closed", "MalformedError", "NoNumberError", "RequestFailedError"}
 
 
 @pytest.mark.slow

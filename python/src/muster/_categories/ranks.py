@@ -2,56 +2,76 @@
 
 from __future__ import annotations
 
-import re
-from itertools import repeat
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy
-import pyarrow.compute
 
 from .._lake.arrays import Array
+from .._lake.cells import Cells
+from .._lake.spellings import WORDS_FOR_GAPS
+from . import format_1
+from .lookup import Lookup, Way
+from .misses import Misses
 from .order import Order
-from .texts import GAPS, Texts
+from .texts import Texts
 
-#: Values in a CSV file that pandas reads as gaps, and gaps in one that other readers take for values.
-_READ_AS_GAPS = "NA", "N/A", "n/a", "NULL", "null", "NaN"
-_GAPS_IN_CSV = "", "\\N", "#N/A", "#NA", "#NULL!", "#DIV/0!", "#VALUE!", "#REF!", "#NUM!", "#NAME?"
-_FRACTION = r"^-?[0-9]{1,16}\.[0-9]{1,24}$"
-_INTERVAL, _DAY = r"[(\[]-?\d+(\.0)?, -?\d+(\.0)?[)\]]", r"\d{4}-\d\d-\d\d 00:00:00"
+#: In fewer rows, a value may well be absent.
+_FEWEST_ROWS_TO_MISS_A_WORD = 100
 
 
-class Ranks(NamedTuple):
+class _Ranks(NamedTuple):
     by_value: dict[str, int]
     of_others: int
+    #: The format whose rules look a cell up. A pickle of release 0.7.0 lacks it.
+    lookup: int = 1
 
+
+class Ranks(_Ranks):
     @staticmethod
     def of(order: Order) -> Ranks:
-        """A value gets further spellings: a gap has several, and pandas turns 007 into 7, or beside a gap into 7.0."""
-        values, (of_others, *ranks) = order.vocabulary, order.ranks[:, -1].tolist()
-        by_value = dict(zip(_listed(values), ranks))
-        for whole in _listed(values.filter(pyarrow.compute.match_substring_regex(values, r"^-?[0-9]{1,20}(\.0)?$"))):
-            number = int(whole.removesuffix(".0"))
-            for spelling in str(number), f"{number}.0", str(float(number)):
-                by_value.setdefault(spelling, by_value[whole])
-        # pandas spells the ends of a whole interval likewise, and writes a day to a CSV file without its midnight.
-        for value in _listed(values.filter(pyarrow.compute.match_substring_regex(values, f"^({_INTERVAL}|{_DAY})$"))):
-            plain = re.sub(r"\.0\b| 00:00:00$", "", value)
-            for spelling in plain, re.sub(r"(?<=\d)(?=[,)\]])", ".0", plain):
-                by_value.setdefault(spelling, by_value[value])
-        # A fraction of 32 bits has a short spelling, and a long one once it has been widened.
-        for value in _listed(values.filter(pyarrow.compute.match_substring_regex(values, _FRACTION))):
-            narrow = numpy.float32(value)
-            if value in (spellings := (str(narrow), str(float(narrow)))):
-                for spelling in spellings:
-                    by_value.setdefault(spelling, by_value[value])
-        of_gaps = next((by_value[text] for text in (GAPS[0], *_READ_AS_GAPS) if text in by_value), of_others)
-        by_value = {**dict.fromkeys(_GAPS_IN_CSV, of_gaps), **by_value, **dict.fromkeys(GAPS, of_gaps)}
-        return Ranks(by_value, of_others)
+        of_others, *ranks = order.ranks[:, -1].tolist()
+        return Ranks(dict(zip(_listed(order.vocabulary), ranks)), of_others, 2)
 
-    def of_rows(self, texts: Texts) -> Array:
-        ranks = map(self.by_value.get, _listed(texts.values), repeat(self.of_others))
-        of_rows: Array = numpy.fromiter(ranks, numpy.float32, len(texts.values))[texts.which]
-        return of_rows
+    @property
+    def ways(self) -> list[Way]:
+        """The first that finds a cell gives its rank."""
+        return [Way((), self.by_value)] if self.lookup == 1 else self._lookup.ways
+
+    def of_rows(self, cells: Cells, name: str, may_have_lost_words: bool = False) -> tuple[Array, Misses]:
+        """The last is true of pandas's frames, whose readers turn words such as NA into gaps."""
+        values, which = format_1.texts_in(cells, name) if self.lookup == 1 else Texts.of(*cells.texts(name))
+        counts = numpy.bincount(which, minlength=len(values))
+        used, ranks = numpy.flatnonzero(counts), numpy.full(len(values), numpy.nan, numpy.float32)
+        texts = values.to_numpy(zero_copy_only=False)
+        ranks[used] = Way((), self.by_value).ranks_of(texts[used])
+        unseen = used[numpy.isnan(ranks[used])]
+        for way in self.ways if len(unseen) else ():
+            ranks[unseen] = way.ranks_of(texts[unseen])
+            unseen = unseen[numpy.isnan(ranks[unseen])]
+        ranks[unseen] = self.of_others
+        if not self._tells_values_apart:  # A column of ids is all new, and nothing is lost by that.
+            return ranks[which], Misses()
+        rivals: tuple[str, ...] = ()
+        if self.lookup > 1 and cells.has_lost_spellings(name) and self._lookup.rivals:
+            rivals = max(map(self._lookup.rivals_for, texts[used]), default=())
+        if self.lookup > 1 and may_have_lost_words and counts[-1] and len(which) >= _FEWEST_ROWS_TO_MISS_A_WORD:
+            lost = (word for word in WORDS_FOR_GAPS if self.by_value.get(word, ranks[-1]) != ranks[-1])
+            rivals = next(((word, "") for word in lost if word not in texts[used]), rivals)
+        example = min(filter(None, texts[unseen]), default=None)
+        return ranks[which], Misses(len(which), int(counts[unseen].sum()), example, rivals)
+
+    @cached_property
+    def _lookup(self) -> Lookup:
+        return Lookup(self.by_value)
+
+    @cached_property
+    def _tells_values_apart(self) -> bool:
+        gaps = ("", format_1.GAP, "nan", "<NA>") if self.lookup == 1 else ("",)
+        return any(rank != self.of_others for value, rank in self.by_value.items() if value not in gaps)
+
+    def __getstate__(self) -> None:
+        """What it has derived stays out of pickles."""
 
 
 def _listed(values: Any) -> list[str]:

@@ -11,7 +11,10 @@ from typing import Any, Callable, NamedTuple, TypeVar
 import numpy
 
 from .._categories.texts import Texts
-from .._lake import Piece, Table
+from .._lake import Cells, Piece, Table
+from .._lake.cells import NoNumberError
+from .._lake.choice import log_features
+from .._lake.kinds import Evidence, evidence_in, refuse_misfits, warn_of_merged, with_categories
 from .._lake.labels import Labels, classes_of
 from .._run.threads import map_on_threads
 from .categories import Orders, Unranked
@@ -40,13 +43,11 @@ class Reading(NamedTuple):
     texts: list[Texts]
 
     @staticmethod
-    def of(table: Table, piece: Piece) -> Reading | None:
-        cells = despite_failures(f"reading {piece}", table.read, piece)
-        if not cells.row_count:
-            return None
+    def of(table: Table, cells: Cells, texts: Iterable[tuple[Any, Array]]) -> Reading:
+        """`texts` are what the cells give for each category."""
         labels, targets = cells.labels() if table.has_classes else (None, cells.targets())
         rows = Rows(cells.numbers(table.features, set(table.categories)), targets, cells.weights())
-        return Reading(rows, labels, [Texts.of(*cells.texts(name)) for name in table.categories])
+        return Reading(rows, labels, [Texts.of(*own) for own in texts])
 
     def held_at(self, desk: Desk) -> bytes:
         """Gives its digest, by which the desk holds it if there is room."""
@@ -63,6 +64,23 @@ class Found(NamedTuple):
     digest: bytes
     labels: Labels | None
     summary: Summary
+
+
+class _Counted(NamedTuple):
+    """What the census found in some pieces."""
+
+    found: list[Found]
+    #: By feature. Pieces with no rows give none.
+    evidence: dict[str, Evidence]
+    #: Of the first feature that could not be read as numbers. That is an error unless it turns out to be a category.
+    failure: str
+
+    @staticmethod
+    def together(parts: Sequence[_Counted]) -> _Counted:
+        filled = [part.evidence for part in parts if part.evidence]
+        evidence = {name: Evidence.together(own[name] for own in filled) for name in (filled[0] if filled else ())}
+        failure = next((part.failure for part in parts if part.failure), "")
+        return _Counted([each for part in parts for each in part.found], evidence, failure)
 
 
 class ShelvedOrders(NamedTuple):
@@ -140,12 +158,10 @@ class Census:
         self, staff: Staff, table: Table, pieces: Sequence[Piece], seats: int, meanwhile: Callable[[], object] | None
     ) -> None:
         self._staff, self._seats = staff, seats
-        groups = _bundled(pieces, staff.size, staff.memory)
-        stage = Stage.over_bundles(f"census-{os.urandom(6).hex()}", _count, table, groups, seats, meanwhile=meanwhile)
-        by_group: list[list[Found]] = list(staff.results(stage))
+        table, by_group = self._counted(table, pieces, meanwhile)
+        #: With the categories that all its cells show.
+        self.table = table
         found = [each for group in by_group for each in group]
-        if not found:
-            raise ValueError(f"the table has no rows, in {pieces[0]}{' or any other file' * (len(pieces) > 1)}")
         self.classes: Array | None = None
         numbers: list[Any] = [None] * len(found)
         summaries = [each.summary for each in found]
@@ -162,6 +178,29 @@ class Census:
             own = [(each.piece, each.digest, next(numbering)) for each in group]
             self.bundles.append(FileBundle(first_row, table, own))
             first_row += sum(each.summary.row_count for each in group)
+
+    def _counted(
+        self, table: Table, pieces: Sequence[Piece], meanwhile: Callable[[], object] | None
+    ) -> tuple[Table, list[list[Found]]]:
+        """If the driver has guessed a feature's kind wrongly, the files are read once more."""
+        groups, name = _bundled(pieces, self._staff.size, self._staff.memory), f"census-{os.urandom(6).hex()}"
+        whole, by_group = _Counted([], {}, ""), []
+        for own in self._staff.results(
+            Stage.over_bundles(name, _count, table, groups, self._seats, meanwhile=meanwhile)
+        ):
+            whole = _Counted.together([whole, own._replace(found=[])])
+            by_group.append(own.found)
+        if not whole.evidence:
+            raise ValueError(f"the table has no rows, in {pieces[0]}{' or any other file' * (len(pieces) > 1)}")
+        if (settled := with_categories(table, whole.evidence)) != table:
+            log_features(settled.features, settled.categories)
+            return self._counted(settled, pieces, None)
+        refuse_misfits(table, whole.evidence, str(pieces[0]))
+        if whole.failure:
+            raise ValueError(whole.failure)
+        for name, own in whole.evidence.items():
+            warn_of_merged(name, own.merged)
+        return table, by_group
 
     def shelve_orders(self) -> None:
         """The bundles are then of no use once the staff's shelf is gone."""
@@ -210,13 +249,25 @@ def _bundled(pieces: Sequence[Piece], workers: int, memory: int) -> list[list[Pi
     return list(bundles.values())
 
 
-def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> list[Found]:
-    def count(piece: Piece) -> Found | None:
-        desk.check()
-        reading = Reading.of(table, piece)
-        return reading and Found(piece, reading.held_at(desk), reading.labels, Summary.of(reading.rows))
+def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> _Counted:
+    def count(piece: Piece) -> _Counted:
+        if not (cells := _cells_of(desk, table, piece)).row_count:
+            return _Counted([], {}, "")
+        texts = {name: cells.texts(name) for name in table.categories}
+        try:
+            reading = Reading.of(table, cells, texts.values())
+            found, failure = [Found(piece, reading.held_at(desk), reading.labels, Summary.of(reading.rows))], ""
+        except NoNumberError as error:
+            found, failure = [], str(error)
+            texts.update({name: cells.texts(name) for name in table.numeric if cells.is_undeclared(name)})
+        return _Counted(found, evidence_in(cells, table.features, texts), failure)
 
-    return list(filter(None, _side_by_side(desk, pieces, count, pieces)))
+    return _Counted.together(_side_by_side(desk, pieces, count, pieces))
+
+
+def _cells_of(desk: Desk, table: Table, piece: Piece) -> Cells:
+    desk.check()
+    return despite_failures(f"reading {piece}", table.read, piece)
 
 
 def _side_by_side(desk: Desk, pieces: Sequence[Piece], read: Callable[[Any], T], items: Iterable[Any]) -> list[T]:
@@ -228,8 +279,8 @@ def _side_by_side(desk: Desk, pieces: Sequence[Piece], read: Callable[[Any], T],
 
 
 def _read_again(desk: Desk, table: Table, piece: Piece, digest: bytes) -> Reading:
-    desk.check()
-    reading = Reading.of(table, piece)
+    cells = _cells_of(desk, table, piece)
+    reading = Reading.of(table, cells, map(cells.texts, table.categories)) if cells.row_count else None
     if reading is None or reading.held_at(desk) != digest:
         raise ValueError(f"{piece} has changed during the training")
     return reading

@@ -1,4 +1,7 @@
-"""Settles a table's pieces and columns on the driver, by a look at a few of its files."""
+"""Settles a table's pieces and columns on the driver, by a look at a few of its files.
+
+Which features are categories is only a guess, which the census checks against all the cells.
+"""
 
 from __future__ import annotations
 
@@ -11,24 +14,32 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy
 import pyarrow
 
-from . import written
 from .arrays import Array
-from .cells import Cells, kind_of
+from .cells import USABLE_KINDS, Cells, kind_of
 from .choice import Choice, log_features
 from .errors import naming
-from .indexes import are_row_numbers, could_number_rows, may_be_index, warn_of_row_numbers
+from .indexes import (
+    are_row_numbers,
+    could_number_rows,
+    is_nameless,
+    may_be_index,
+    warn_of_row_numbers,
+    warn_unless_it_counts_rows,
+)
 from .kept import KeptTypes
+from .kinds import Evidence, refuse_misfits, with_categories
 from .listing import REQUESTS_AT_ONCE, File, files_in
 from .opening import opened
 from .parquet_file import ParquetFile
 from .table import Piece, Table, candidates_in, listed
 from .urls import fresh_system, partitions_of
+from .written import are_plain_numbers
 
 if TYPE_CHECKING:
     from .csv_file import CsvFile
 
 PIECE_BYTES = 64 << 20
-#: If a column is empty in so many files, it counts as one of numbers.
+#: If a column is empty in so many files, it is guessed to be one of numbers.
 _MOST_LOOKS_FOR_A_KIND = 128
 #: Workers check any further files.
 _MOST_LOOKS_AT_SETTLED = 512
@@ -50,26 +61,26 @@ def open_table(
     has_classes: bool,
     features: Any = None,
     exclude: Any = None,
+    known_categories: Sequence[str] = (),
     piece_bytes: int = PIECE_BYTES,
 ) -> tuple[Table, list[Piece]]:
     if not isinstance(weight, (str, type(None))):
         raise ValueError("if y names a column, sample_weight must name one too, or be None")
-    table = Table(label, weight, has_classes, ())
+    table = Table(label, weight, has_classes, (), known_categories=tuple(known_categories))
     choice = Choice.of(features, exclude, table.special)
     table = table._replace(features=choice.features or ())
     files = files_in(source)
-    folders = [partitions_of(file.url) for file in files]
     looks: list[_Look] = []
-    unknown = set(choice.exclude).difference(*folders)
-    kinds: dict[str, str | None] = {}
+    unknown, unseen = set(choice.exclude).difference(*(partitions_of(file.url) for file in files)), len(files)
+    evidence: dict[str, Evidence] = {}
     with ExitStack() as stack:
         for batch in _spread(files):
-            looks += _looks_at(batch, table, stack)
+            looks, unseen = looks + _looks_at(batch, table, stack), unseen - len(batch)
             unknown -= {name for name in unknown for _, own in looks if own.spelling_of(name) in own.names}
             if looks and not unknown:
                 table = _with_columns(table, choice, looks)
-                kinds = _kinds_of(table, looks, folders)
-                if None not in kinds.values() or len(looks) >= _MOST_LOOKS_FOR_A_KIND:
+                evidence = _evidence_in(table, looks, choice)
+                if all(own.has_values for own in evidence.values()) or len(looks) >= _MOST_LOOKS_FOR_A_KIND:
                     break
         if not looks:
             raise ValueError(f"{source} has no rows")
@@ -77,27 +88,25 @@ def open_table(
             raise ValueError(
                 f"there are no columns {sorted(unknown)} to exclude among {listed(looks[0].contents.names)}"
             )
-        with naming(looks[0].file.url):
-            choice.refuse({name: kind for name, kind in kinds.items() if kind not in ("number", "text", None)})
-        table = table._replace(categories=tuple(name for name, kind in kinds.items() if kind == "text"))
-        for look in looks:
-            if not isinstance(look.contents, ParquetFile):  # Its head is at hand, so a bad cell can be told at once.
-                _first_cells(table, look, piece_bytes).numbers(table.numeric)
+        table = with_categories(table, evidence)
+        if not unseen and all(isinstance(own, ParquetFile) or own.is_whole for _, own in looks):
+            refuse_misfits(table, evidence, looks[0].file.url)
         if choice.features is None:
+            _warn_of_nameless(table, looks[0], piece_bytes)
             table = _without_row_numbers(table, looks, piece_bytes)
     if not table.features:
         raise ValueError(f"{looks[0].file.url}: it has no features")
     log_features(table.features, table.categories)
-    return table, _all_pieces(files, any(isinstance(look.contents, ParquetFile) for look in looks), piece_bytes)
+    return table, _all_pieces(files, {file.url: isinstance(own, ParquetFile) for file, own in looks}, piece_bytes)
 
 
 def open_settled(source: object, table: Table, piece_bytes: int) -> list[Piece]:
     """For a model's own columns. It refuses what the files' footers and heads show to be wrong."""
     files = files_in(source) if table.label else files_in(source, "the source")
-    kept, has_rows, can_be_cut = KeptTypes(), False, False
+    kept, is_parquet = KeptTypes(), dict[str, bool]()
     order = [file for batch in _spread(files) for file in batch]
     for first in range(0, len(order), REQUESTS_AT_ONCE):
-        if has_rows and first >= _MOST_LOOKS_AT_SETTLED:
+        if is_parquet and first >= _MOST_LOOKS_AT_SETTLED:
             break
         with ExitStack() as stack:
             for look in _looks_at(order[first : first + REQUESTS_AT_ONCE], table, stack):
@@ -107,25 +116,30 @@ def open_settled(source: object, table: Table, piece_bytes: int) -> list[Piece]:
                     if isinstance(contents, ParquetFile):
                         _check_types(table, {name: contents.schema.field(name) for name in own})
                         kept.add(contents.schema.field(name) for name in table.kept if name in own)
-                        can_be_cut = True
                 if not first and not isinstance(contents, ParquetFile):
                     _first_cells(table, look, piece_bytes).numbers(table.numeric)
-                has_rows = True
-    if not has_rows:
+                is_parquet[file.url] = isinstance(contents, ParquetFile)
+    if not is_parquet:
         raise ValueError(f"{source} has no rows")
-    return _all_pieces(files, can_be_cut, piece_bytes)
+    return _all_pieces(files, is_parquet, piece_bytes)
 
 
 def _check_types(table: Table, fields: dict[str, Any]) -> None:
     """Text may hold numbers, and numbers may be a category's codes."""
     for name in (*table.features, *(name for name in table.special if name != table.label or not table.has_classes)):
-        if name in fields and (kind := kind_of(fields[name])) not in ("number", "text", "null"):
+        if name in fields and (kind := kind_of(fields[name])) not in USABLE_KINDS:
             wanted = "text" if name in table.categories else "numbers"
             raise ValueError(f"column {name!r} must hold {wanted}, but holds {kind}")
 
 
-def _all_pieces(files: list[File], can_be_cut: bool, piece_bytes: int) -> list[Piece]:
-    return [piece for file in files for piece in (_pieces_of(file, piece_bytes) if can_be_cut else [Piece(file)])]
+def _all_pieces(files: list[File], is_parquet: dict[str, bool], piece_bytes: int) -> list[Piece]:
+    """That is known of the files that were looked at. The others may be Parquet if any of those is."""
+    has_parquet = any(is_parquet.values())
+    return [
+        piece
+        for file in files
+        for piece in (_pieces_of(file, piece_bytes) if is_parquet.get(file.url, has_parquet) else [Piece(file)])
+    ]
 
 
 def _pieces_of(file: File, piece_bytes: int) -> list[Piece]:
@@ -144,13 +158,13 @@ def _spread(files: list[File]) -> Iterator[list[File]]:
 
 
 def _looks_at(files: list[File], table: Table, stack: ExitStack) -> list[_Look]:
-    def look(file: File, place: tuple[Any, str]) -> _Look:
+    def look(file: File, place: tuple[Any, str]) -> _Look | None:
         with naming(file.url), opened(file, *place, table.landmark_in(file), only_head=True) as contents:
-            return _Look(file, contents)
+            return _Look(file, contents) if table.has_rows(contents) else None
 
     places = [stack.enter_context(fresh_system(file.url)) for file in files]
     with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
-        return [each for each in threads.map(look, files, places) if not each.contents.is_empty]
+        return list(filter(None, threads.map(look, files, places)))
 
 
 def _with_columns(table: Table, choice: Choice, looks: list[_Look]) -> Table:
@@ -165,47 +179,41 @@ def _with_columns(table: Table, choice: Choice, looks: list[_Look]) -> Table:
     return table
 
 
-def _kinds_of(table: Table, looks: list[_Look], folders: Sequence[dict[str, str]]) -> dict[str, str | None]:
-    """Each feature's is "number" or "text", None if it has no values, or else the name of its type."""
-    declared: dict[str, set[str]] = {name: set() for name in table.features}
-    undeclared: dict[str, list[Any]] = {name: [] for name in table.features}
+def _evidence_in(table: Table, looks: list[_Look], choice: Choice) -> dict[str, Evidence]:
+    """It refuses a feature of a type that no cell can mend."""
+    found: dict[str, list[Evidence]] = {name: [] for name in table.features}
+    written: dict[str, list[Cells]] = {name: [] for name in table.features}
     for file, contents in looks:
-        if isinstance(contents, ParquetFile):
-            coded = contents.coded_columns()
-            for name in declared.keys() & contents.names:
-                declared[name].add("text" if name in coded else kind_of(contents.schema.field(name)))
+        with naming(file.url):
+            if isinstance(contents, ParquetFile):
+                fields, filled = [own for own in contents.schema if own.name in found], contents.filled_columns()
+                choice.refuse({own.name: kind for own in fields if (kind := kind_of(own)) not in USABLE_KINDS})
+                for field in fields:
+                    found[field.name].append(Evidence.of_type(field, field.name in filled))
+                held = set(contents.names)
+                cells = table.folders_cells(file, [name for name in found if name not in held], 1)
+            else:
+                cells = table.cells_in(contents, Piece(file))
+        for name in written.keys() & cells.arrow.column_names:
+            written[name].append(cells)
+    for name, parts in written.items():
+        if all(are_plain_numbers(cells.arrow[name]) for cells in parts):
+            found[name] += (Evidence.of_numbers(cells, name) for cells in parts)
         else:
-            with naming(file.url):
-                own = table.spellings_in(contents, file)
-                for name, column in zip(own, contents.columns(list(own.values()))):
-                    undeclared.get(name, []).append(column)
-    held = set(looks[0].contents.names)
-    for name, columns in undeclared.items():
-        cells = set() if name in held else {own[name] for own in folders if name in own}
-        if not all(map(written.are_plain_numbers, columns)):
-            cells |= {cell for column in columns for cell in column.drop_null().unique().to_pylist()}
-        if cells or any(column.null_count < len(column) for column in columns):
-            kind = written.kind_of(cells)
-            declared[name].add("text" if kind == "time" and name not in held else kind)
-    mixed = {name for name, kinds in declared.items() if {"number", "text"} <= kinds}
-    for name in mixed:
-        if _holds_numbers(name, looks, has_undeclared=bool(undeclared[name])):
-            declared[name].remove("text")
-    return {name: _prevailing(kinds) for name, kinds in declared.items()}
+            found[name] += (Evidence.of_texts(cells, name, *cells.texts(name)) for cells in parts)
+    return {name: Evidence.together(parts) for name, parts in found.items()}
 
 
-def _holds_numbers(name: str, looks: list[_Look], has_undeclared: bool) -> bool:
-    """Of a column that only some files call text. Whole numbers may be codes, but floats would lose their order."""
-    files = [own for _, own in looks if isinstance(own, ParquetFile) and name in own.names and own.has_values(name)]
-    if any(name in own.coded_columns() for own in files):
-        return False
-    fields = [own.schema.field(name) for own in files]
-    has_floats = any(pyarrow.types.is_floating(field.type) for field in fields)
-    return has_floats or (bool(fields) and not has_undeclared and "text" not in map(kind_of, fields))
-
-
-def _prevailing(kinds: set[str]) -> str | None:
-    return min(kinds - {"null"}, key=lambda kind: (kind == "number", kind == "text", kind), default=None)
+def _warn_of_nameless(table: Table, look: _Look, piece_bytes: int) -> None:
+    contents = look.contents
+    for place, name in enumerate(contents.names):
+        if is_nameless(name) and name not in (*table.special, *(table.left_out or ()), *contents.index):
+            if not isinstance(contents, ParquetFile):
+                warn_unless_it_counts_rows(
+                    name, Cells(pyarrow.table([contents.column_at(place)], [name]), "", None, "")
+                )
+            elif contents.names.count(name) == 1:
+                warn_unless_it_counts_rows(name, _first_cells(table.only([name]), look, piece_bytes))
 
 
 def _without_row_numbers(table: Table, looks: list[_Look], piece_bytes: int) -> Table:

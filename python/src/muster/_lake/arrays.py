@@ -18,10 +18,12 @@ def as_array(column: Any, dtype: Any, gap: float = 0) -> Array:
     return parts[0] if len(parts) == 1 else numpy.concatenate([numpy.empty(0, dtype), *parts])
 
 
-def as_texts(texts: Sequence[str]) -> Any:
-    encoded = [text.encode() for text in texts]
+def as_texts(texts: Sequence[str | None]) -> Any:
+    encoded = [(text or "").encode() for text in texts]
     ends = numpy.cumsum([0, *map(len, encoded)], dtype=numpy.int64)
-    return pyarrow.LargeStringArray.from_buffers(len(texts), *map(pyarrow.py_buffer, (ends, b"".join(encoded))))
+    validity = numpy.packbits(numpy.array([text is not None for text in texts], bool), bitorder="little")
+    buffers = map(pyarrow.py_buffer, (ends, b"".join(encoded), validity))
+    return pyarrow.LargeStringArray.from_buffers(len(texts), *buffers)
 
 
 def as_column(numbers: Array) -> Any:

@@ -1,4 +1,4 @@
-"""The cells of a piece of a table, as features, targets and weights."""
+"""The cells of a frame or of a piece of a table, as features, targets and weights. Every source is read by this."""
 
 from __future__ import annotations
 
@@ -10,11 +10,13 @@ import numpy
 import pyarrow
 
 from .arrays import Array, as_array, as_texts
-from .labels import MISSING, Labels
-from .written import UNDECLARED, numbers_in
+from .labels import Labels
+from .written import OF_A_FOLDER, UNDECLARED, numbers_in
 
 _EXTENSION = b"ARROW:extension:name"
 _kinds = pyarrow.types
+#: Of what `kind_of` gives.
+USABLE_KINDS = "number", "text", "null"
 #: These need no `pyarrow.compute`, which takes a worker 0.1 s to import.
 _DTYPES: dict[str, Any] = {
     str(pyarrow.from_numpy_dtype(dtype)): dtype
@@ -46,11 +48,12 @@ def kind_of(field: Any) -> str:
     return "number" if _is_number(field.type) else str(field.type)
 
 
-def _as_python_spells(column: Any) -> tuple[Any, Array]:
-    """A model knows truths and floats by the spelling that they have in a data frame, which is not Arrow's."""
-    column = column if _kinds.is_boolean(column.type) else column.cast(pyarrow.float64())
-    encoded = column.combine_chunks().dictionary_encode()
-    return as_texts(list(map(str, encoded.dictionary.to_pylist()))), as_array(encoded.indices, numpy.int32, -1)
+def _widened(column: Any) -> Any:
+    return column.cast(pyarrow.float64()) if _kinds.is_floating(column.type) else column
+
+
+class NoNumberError(ValueError):
+    """A feature that was taken for numbers has text, so it may be a category."""
 
 
 class Cells(NamedTuple):
@@ -74,45 +77,57 @@ class Cells(NamedTuple):
         """A row for each row, laid out by columns. A gap is NaN, and a skipped column has zeros."""
         columns = numpy.zeros((len(names), self.row_count), numpy.float32)
         for name, column in zip(names, columns):
-            if name in skipped:
-                continue
-            with numpy.errstate(over="ignore"):
-                column[:] = self.exact_numbers(name)
-            self._refuse_any(numpy.isinf(column), name, "is infinite or too large")
+            if name not in skipped:
+                self.fill(column, name)
         return columns.T
+
+    def fill(self, column: Array, name: str) -> None:
+        with numpy.errstate(over="ignore"):
+            column[:] = self.exact_numbers(name)
+        if (is_bad := numpy.isinf(column)).any():  # In text, 12e345 may be a code.
+            kind = NoNumberError if is_text(self._decoded(name).type) else ValueError
+            self._refuse(name, f"is infinite or too large in row {self.rows_before + is_bad.argmax() + 1}", kind)
 
     def exact_numbers(self, name: str) -> Array:
         column = self._decoded(name)
+        self._require_usable(name, self.arrow.field(name).with_type(column.type), "numbers")
         if (dtype := _DTYPES.get(str(column.type))) and (numpy.dtype(dtype).kind == "f" or not column.null_count):
             return as_array(column, dtype, numpy.nan)
-        if is_text(column.type):
-            numbers, is_bad = numbers_in(self._as_text(column, name))
-            if is_bad.any():
-                row = int(is_bad.argmax())
-                found = f"row {self.rows_before + row + 1} has {column[row].as_py()[:80]!r}"
-                self._refuse(name, f"must hold numbers such as -1234.5, but {found}{self._remedy(name)}")
-            return numbers
-        if not _is_number(column.type) and not _kinds.is_null(column.type):
-            self._refuse(name, f"must hold numbers, but holds {column.type}{self._remedy(name)}")
-        return as_array(column.cast(pyarrow.float64(), safe=False), numpy.float64, numpy.nan)
+        if not (is_text(column.type) or _kinds.is_decimal(column.type)):  # Arrow's own cast of decimals is inexact.
+            return as_array(column.cast(pyarrow.float64(), safe=False), numpy.float64, numpy.nan)
+        numbers, is_bad = numbers_in(self._as_text(column, name))
+        if is_bad.any():
+            raise self.no_number(name, is_bad)
+        return numbers
+
+    def no_number(self, name: str, is_bad: Array) -> NoNumberError:
+        row = int(is_bad.argmax())
+        found = f"row {self.rows_before + row + 1} has {self.arrow[name][row].as_py()[:80]!r}{self._remedy(name)}"
+        return NoNumberError(f"{self.url}: column {name!r} must hold numbers such as -1234.5, but {found}")
 
     def texts(self, name: str) -> tuple[Any, Array]:
-        """The values of a category, and which each row has, or -1 for a gap. A value may repeat, or have no row."""
+        """A category's cells as they are spelt, and which each row has, or -1 for none. One may have no row."""
         column = self.arrow[name]
-        if self.is_settled and (_kinds.is_boolean(column.type) or _kinds.is_floating(column.type)):
-            return _as_python_spells(column)
+        self._require_usable(name, self.arrow.field(name), "text")
         if not _kinds.is_dictionary(column.type):
-            column = self._as_text(column, name).dictionary_encode()
-        column = column.combine_chunks()
-        values = self._as_text(column.dictionary, name)
-        which = as_array(column.indices.cast(pyarrow.int32()), numpy.int32, -1)
+            is_spelt_by_arrow = self._is_spelt_by_arrow(column.type)
+            column = (self._as_text(column, name) if is_spelt_by_arrow else _widened(column)).dictionary_encode()
+        # Together, the chunks may have more values than their own indexes can count.
+        column = column.cast(pyarrow.dictionary(pyarrow.int32(), column.type.value_type)).combine_chunks()
+        values, which = self._spelt(column.dictionary, name), as_array(column.indices, numpy.int32, -1)
+        if not values.null_count:
+            return values, which
         is_gap = as_array(values.is_null(), bool)
-        if self._is_undeclared(name):
-            from pyarrow import compute
+        places = numpy.append(numpy.where(is_gap, -1, (~is_gap).cumsum() - 1), -1).astype(numpy.int32)
+        return values.drop_null(), places[which]
 
-            values = compute.utf8_trim_whitespace(values)
-            is_gap = as_array(compute.match_substring_regex(values, f"^({MISSING.pattern}|)$"), bool, True)
-        return values, numpy.where(numpy.append(is_gap, True)[which], -1, which) if is_gap.any() else which
+    def is_undeclared(self, name: str) -> bool:
+        return bool(self.arrow.field(name).metadata in (UNDECLARED, OF_A_FOLDER))
+
+    def has_lost_spellings(self, name: str) -> bool:
+        """As numbers and truths have, which a reader may have made of 007 or TRUE."""
+        kind = self.arrow.field(name).type
+        return _is_number(kind.value_type if _kinds.is_dictionary(kind) else kind)
 
     def weights(self) -> Array | None:
         if self.weight is None:
@@ -146,7 +161,7 @@ class Cells(NamedTuple):
         from pyarrow import compute
 
         cells, dtype = self._as_text(column, self.label), numpy.dtype(object if _kinds.is_decimal(column.type) else str)
-        is_undeclared = self._is_undeclared(self.label)
+        is_undeclared = self.is_undeclared(self.label)
         encoded = (compute.utf8_trim_whitespace(cells) if is_undeclared else cells).combine_chunks().dictionary_encode()
         texts, which = encoded.dictionary.to_pylist(), as_array(encoded.indices, numpy.int32).astype(numpy.intp)
         self._refuse_any(numpy.array([not text for text in texts], bool)[which], self.label, "is missing")
@@ -154,7 +169,10 @@ class Cells(NamedTuple):
         return Labels(texts, first_rows.tolist(), None if is_undeclared else dtype), which
 
     def _whole_column(self, name: str) -> Array:
-        numbers = self.exact_numbers(name).astype(numpy.float64)
+        try:
+            numbers = self.exact_numbers(name).astype(numpy.float64)
+        except NoNumberError as error:  # A target or a weight can be nothing else.
+            raise ValueError(error) from None
         self._refuse_any(numpy.isinf(numbers), name, "is infinite or too large")
         self._refuse_any(numpy.isnan(numbers), name, "is missing")
         return numbers
@@ -169,8 +187,22 @@ class Cells(NamedTuple):
         except pyarrow.ArrowException as error:
             self._refuse(name, f"must hold numbers or text: {error}{self._remedy(name)}")
 
-    def _is_undeclared(self, name: str) -> bool:
-        return bool(self.arrow.field(name).metadata == UNDECLARED)
+    @staticmethod
+    def _is_spelt_by_arrow(kind: Any) -> bool:
+        return not (_kinds.is_floating(kind) or _kinds.is_boolean(kind) or _kinds.is_temporal(kind))
+
+    def _spelt(self, values: Any, name: str) -> Any:
+        """As Python spells them, which is all that a plain pipeline can do."""
+        if self._is_spelt_by_arrow(values.type):
+            return self._as_text(values, name)
+        cells = _widened(values).to_pylist()
+        if not self.is_settled:  # One gap turns a file's codes into floats, and they must stay the other files' values.
+            cells = [int(cell) if isinstance(cell, float) and cell.is_integer() else cell for cell in cells]
+        return as_texts([None if cell is None or cell != cell else str(cell) for cell in cells])
+
+    def _require_usable(self, name: str, field: Any, wanted: str) -> None:
+        if (kind := kind_of(field)) not in USABLE_KINDS:
+            self._refuse(name, f"must hold {wanted}, but holds {kind}{self._remedy(name)}")
 
     def _remedy(self, name: str) -> str:
         is_needed = self.is_settled or name in (self.label, self.weight)
@@ -180,5 +212,5 @@ class Cells(NamedTuple):
         if is_bad.any():
             self._refuse(name, f"{what} in row {self.rows_before + is_bad.argmax() + 1}")
 
-    def _refuse(self, name: str, what: str) -> NoReturn:
-        raise ValueError(f"{self.url}: column {name!r} {what}") from None
+    def _refuse(self, name: str, what: str, kind: type[ValueError] = ValueError) -> NoReturn:
+        raise kind(f"{self.url}: column {name!r} {what}") from None

@@ -28,20 +28,32 @@ _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
 class CsvFile:
     index: Sequence[object] = ()
 
-    def __init__(self, data: bytes, landmark: str | None) -> None:
+    def __init__(self, data: bytes, landmark: str | None, is_whole: bool = True) -> None:
         """The header, and with it the separator, is found by the name of the column `landmark`."""
+        self.is_whole = is_whole
         if data.startswith((b"\xff\xfe", b"\xfe\xff")) or b"\0" in data[:100]:
             raise ValueError("it is neither Parquet nor CSV in UTF-8")
         data = data.replace(b"\xef\xbb\xbf", b"")  # Files that were joined have a byte-order mark each.
         self._separator, self.names, end = _header_in(data, landmark)
         self._lines_before = len(_LINE.findall(data, 0, end))
-        self._body = data[end:].rstrip(b" \r\n")
+        self._body = _with_quotes_doubled(data[end:], self._separator)
+        #: None drops every row of gaps, since it has no label.
+        self._features: Collection[str] | None = None
         self._table: Any = None
         self._place_of = {name: place for place, name in enumerate(self.names)}
         self._by_folded = {name.casefold(): name for name in self.names}
         spelt = self.spelling_of(landmark or "")
         self._landmark = self._place_of.get(spelt, 0)
-        self.is_empty = not re.search(rb'[^\s,;|"]', self._body)
+
+    @property
+    def is_empty(self) -> bool:
+        if self._features is None or not any(self.names):
+            return not re.search(rb'[^\s,;|"]', self._body)
+        return not (re.search(rb"[^ \r\n]", self._body) if len(self.names) > 1 else self._body)
+
+    def keep_rows_of_gaps(self, features: Collection[str]) -> None:
+        """Before anything is read. Each such row needs its prediction, or all later ones would shift."""
+        self._features = features
 
     def spelling_of(self, name: str) -> str:
         """This file's, which may differ in letter case and in spaces."""
@@ -65,6 +77,10 @@ class CsvFile:
                 raise ValueError(f"column {name!r} is not in UTF-8: save the file as CSV UTF-8") from None
         return columns
 
+    def column_at(self, place: int) -> Any:
+        """Of one that is not wanted, and whose name may be another's too."""
+        return self._table_for([]).column(place).cast(pyarrow.string(), safe=False)
+
     def _table_for(self, places: list[int]) -> Any:
         """Of all the columns. A row may end after the last that is wanted."""
         if self._table is None:
@@ -72,7 +88,9 @@ class CsvFile:
         return self._table
 
     def _parsed(self, cells_needed: int) -> Any:
-        body = self._body
+        body = self._body.rstrip(b" \r\n")
+        if self._has_empty_lines_for_gaps:
+            body = re.sub(rb"(?:\r\n?|\n)\Z", b"", self._body.replace(b"\r\r\n", b"\r\n"))
         has_padded_quotes = b' "' in body and re.search(rb'(?:^|[\r\n%b]) +"' % self._separator.encode(), body)
         if not has_padded_quotes:
             with suppress(pyarrow.ArrowInvalid):
@@ -82,6 +100,11 @@ class CsvFile:
         except (csv.Error, pyarrow.ArrowInvalid):
             raise ValueError("it has a quote that is not closed, or an overlong cell") from None
 
+    @property
+    def _has_empty_lines_for_gaps(self) -> bool:
+        """polars and Spark write a lone column's gaps so."""
+        return self._features is not None and len(self.names) == 1
+
     def _as_bytes(self, body: bytes) -> Any:
         names = list(map(str, range(len(self.names))))
         return pyarrow.csv.read_csv(
@@ -89,7 +112,11 @@ class CsvFile:
             # A block must hold a row, however wide the table.
             pyarrow.csv.ReadOptions(column_names=names, block_size=max(1 << 20, len(names) << 12)),
             # If it expects no line breaks in cells, PyArrow silently drops the rest of a block after an open quote.
-            pyarrow.csv.ParseOptions(delimiter=self._separator, newlines_in_values=True),
+            pyarrow.csv.ParseOptions(
+                delimiter=self._separator,
+                newlines_in_values=True,
+                ignore_empty_lines=not self._has_empty_lines_for_gaps,
+            ),
             pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(names, pyarrow.binary()), null_values=[""], strings_can_be_null=True
             ),
@@ -110,22 +137,36 @@ class CsvFile:
             if cells_needed < width and not is_like_others:
                 raise ValueError(f"line {line} has {count} cells, but most lines have {usual[0][0]}")
             writer.writerow(row[:width] + [""] * (width - count))
-        return evened.getvalue().encode("utf-8", "surrogateescape")
+        return evened.getvalue().removesuffix("\r\n").encode("utf-8", "surrogateescape")
 
     def _rows(self) -> Iterator[tuple[int, list[str]]]:
         text = io.TextIOWrapper(io.BytesIO(self._body), "utf-8", "surrogateescape", newline="")
         reader = csv.reader(text, delimiter=self._separator, skipinitialspace=True)
-        return ((self._lines_before + reader.line_num, row) for row in reader if any(map(_tidy, row)))
+        width = None if self._features is None else len(self.names)
+        rows = (row or [""] for row in reader)
+        return (
+            (self._lines_before + reader.line_num, row) for row in rows if any(map(_tidy, row)) or len(row) == width
+        )
 
     def _without_stray_rows(self, table: Any) -> Any:
-        """Those are empty, or repeat the header."""
+        """Those repeat the header, or are empty and stand for no row."""
+        if self._has_empty_lines_for_gaps:
+            return table
         pattern = rf"^(\s|{INVISIBLE})*(\Q{self.names[self._landmark]}\E)?(\s|{INVISIBLE})*$"
         column = table.column(self._landmark).cast(pyarrow.string(), safe=False)
         suspect = pyarrow.compute.match_substring_regex(column, pattern, ignore_case=True)
-        is_kept, header = numpy.ones(table.num_rows, bool), [name.casefold() for name in self.names]
+        is_filled, is_header = numpy.ones(table.num_rows, bool), numpy.zeros(table.num_rows, bool)
+        header = [name.casefold() for name in self.names]
         for number, row in _rows_where(table, as_array(suspect, bool, True)):
             cells = [_tidy(cell).casefold() for cell in row]
-            is_kept[number] = any(cells) and cells != header
+            is_filled[number], is_header[number] = any(cells), cells == header
+        is_kept = is_filled & ~is_header
+        if self._features is not None and not is_filled.all():
+            # A spreadsheet adds empty rows at the end. They are told by a further column that no true row lacks.
+            others = (table.column(place) for place, name in enumerate(self.names) if name not in self._features)
+            has_key = is_kept.any() and any(as_array(own.is_valid(), bool)[is_kept].all() for own in others)
+            end = numpy.flatnonzero(is_kept)[-1] if has_key else table.num_rows
+            is_kept[:end] = ~is_header[:end]
         return table if is_kept.all() else table.filter(is_kept)
 
     def _refuse_swallowed_rows(self, table: Any, wanted: list[int], numeric: list[int]) -> None:
@@ -150,6 +191,24 @@ def whole_rows_of(start: bytes) -> bytes:
     is_open = numpy.cumsum([line.count(b'"') for line in lines]) % 2
     ends = numpy.flatnonzero(is_open[ROWS_SEARCHED_FOR_HEADER:] == 0)
     return b"".join(lines[: ROWS_SEARCHED_FOR_HEADER + ends[-1] + 1] if len(ends) else lines)
+
+
+def _with_quotes_doubled(body: bytes, separator: str) -> bytes:
+    r"""Spark writes a quote inside a cell as \". A file is read so if that leaves fewer quotes out of place."""
+    if b'\\"' not in body:
+        return body
+    other = rb"[^\r\n%b]" % separator.encode()
+    usual, escaped = (
+        re.compile(rb'(?<!%b)"(%b)"(?!%b)' % (other, inside, other), re.DOTALL)
+        for inside in (rb'[^"]*(?:""[^"]*)*', rb'[^"\\]*(?:\\.[^"\\]*)*')
+    )
+    if escaped.sub(b"", body).count(b'"') >= usual.sub(b"", body).count(b'"'):
+        return body
+
+    def doubled(cell: re.Match[bytes]) -> bytes:
+        return b'"%b"' % b"\\".join(part.replace(b'\\"', b'""') for part in cell[1].split(b"\\\\"))
+
+    return escaped.sub(doubled, body)
 
 
 def _header_in(data: bytes, landmark: str | None) -> tuple[str, list[str], int]:

@@ -7,14 +7,12 @@ from typing import Any
 
 import pyarrow
 
-from .cells import Cells, kind_of
-from .written import UNDECLARED
+from .cells import Cells, is_text, kind_of
+from .written import OF_A_FOLDER, UNDECLARED
 
-#: Cells that lose nothing as numbers, unlike 007 and ids of twenty digits.
-_PATTERNS = {
-    pyarrow.int64(): r"^(0|-?[1-9][0-9]{0,17})$",
-    pyarrow.float64(): r"^-?(0|[1-9][0-9]{0,14})(\.[0-9]+([eE][+-]?[0-9]{1,2})?|[eE][+-][0-9]{1,2})?$",
-}
+#: Whole numbers that lose nothing as such, unlike 007 and ids of twenty digits.
+_WHOLE = r"^(0|-?[1-9][0-9]{0,17})$"
+_TEXT = pyarrow.large_string()
 
 
 class KeptTypes:
@@ -33,33 +31,62 @@ class KeptTypes:
 
 
 def kept_in(cells: Cells, names: Iterable[str], schema: Any = None) -> Any:
-    """With the schema's types, or else with their own."""
-    if schema is None:
-        schema = pyarrow.schema(_own_field(cells.arrow.field(name), cells.arrow[name]) for name in names)
-    columns = []
-    for field in schema:
-        column = cells.arrow[field.name]
-        try:
-            is_empty = column.null_count == len(column)
-            columns.append(pyarrow.nulls(len(column), field.type) if is_empty else column.cast(field.type))
-        except pyarrow.ArrowException as error:
-            raise ValueError(
-                f"{cells.url}: column {field.name!r} does not fit other files' type, {field.type}: {error}"
-            ) from None
-    return pyarrow.Table.from_arrays(columns, schema=schema)
+    """With the schema's types, or else with their own. A column of numbers that those would change becomes text."""
+    fields, columns = [], []
+    for name in names:
+        own, column = cells.arrow.field(name), cells.arrow[name]
+        field = _own_field(own, column) if schema is None else schema.field(name)
+        if (cast := _cast_unchanged(column, field.type)) is None:
+            if not {kind_of(_decoded(own)), kind_of(field)} <= {"number", "text"} or is_text(field.type):
+                raise ValueError(f"{cells.url}: column {name!r} does not fit other files' type, {field.type}")
+            field, cast = pyarrow.field(name, _TEXT), column.cast(_TEXT)
+        fields.append(field)
+        columns.append(cast)
+    return pyarrow.Table.from_arrays(columns, schema=pyarrow.schema(fields))
 
 
 def _own_field(field: Any, column: Any) -> Any:
+    if field.metadata == OF_A_FOLDER:  # Another night's folders may not all be numbers.
+        return field.remove_metadata()
     if field.metadata != UNDECLARED:
         return _decoded(field)
     from pyarrow import compute
 
     if column.null_count == len(column):
         return pyarrow.field(field.name, pyarrow.null())
-    for kind, pattern in _PATTERNS.items():
-        if compute.all(compute.match_substring_regex(column, pattern)).as_py():
-            return pyarrow.field(field.name, kind)
-    return field.remove_metadata()
+    if compute.all(compute.match_substring_regex(column, _WHOLE)).as_py():
+        return pyarrow.field(field.name, pyarrow.int64())
+    is_float = _cast_unchanged(column, pyarrow.float64()) is not None
+    return pyarrow.field(field.name, pyarrow.float64()) if is_float else field.remove_metadata()
+
+
+def _cast_unchanged(column: Any, kind: Any) -> Any:
+    """None if any cell would not come back as it was."""
+    if column.null_count == len(column):
+        return pyarrow.nulls(len(column), kind)
+    if pyarrow.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    try:
+        cast = column.cast(kind)  # It fails if a whole number or a time would change.
+        if pyarrow.types.is_floating(kind) and is_text(column.type):
+            return cast if _are_spellings_of(column, cast) else None
+        if pyarrow.types.is_floating(kind) and pyarrow.types.is_decimal(column.type):
+            cast = column.cast(_TEXT).cast(kind)
+            return cast if cast.cast(_TEXT).cast(column.type).equals(column) else None
+        return cast
+    except pyarrow.ArrowException:
+        return None
+
+
+def _are_spellings_of(cells: Any, floats: Any) -> bool:
+    """Whether each is its float's shortest, as Arrow or Python spells it. The codes 250.1 and 250.10 are not both."""
+    from pyarrow import compute
+
+    if not compute.all(compute.is_finite(floats)).as_py():
+        return False
+    plain = compute.replace_substring_regex(cells, r"^(-?[0-9]+)\.0$", r"\1")
+    others = cells.filter(compute.not_equal(plain, floats.cast(cells.type))).unique()
+    return all(cell in (repr(float(cell)), f"{float(cell):.0f}") for cell in (each.as_py() for each in others))
 
 
 def _decoded(field: Any) -> Any:
@@ -73,5 +100,5 @@ def _widest(field: Any, other: Any) -> Any:
         return pyarrow.unify_schemas(schemas, promote_options="permissive").field(0)
     except pyarrow.ArrowException:
         if {kind_of(field), kind_of(other)} <= {"number", "text"}:
-            return pyarrow.field(field.name, pyarrow.large_string())
+            return pyarrow.field(field.name, _TEXT)
         raise ValueError(f"column {field.name!r} holds {other.type}, but {field.type} in another file") from None

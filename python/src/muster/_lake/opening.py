@@ -37,16 +37,16 @@ def _decoded(stored: Stored, landmark: str | None, only_head: bool) -> ParquetFi
 
     if not only_head:
         stored.fetch([(0, stored.size)])
-    blocks, data, lines = blocks_in(stored), bytearray(), 0
+    blocks, data, lines, is_whole = blocks_in(stored), bytearray(), 0, True
     for block in blocks:
         data += block
         if only_head and not data.startswith(b"PAR1\x15"):
             lines += max(block.count(b"\n"), block.count(b"\r"))
             if len(data) >= BLOCK_BYTES and lines >= _FEWEST_LINES_OF_A_HEAD:
-                data[:] = whole_rows_of(bytes(data))
+                data[:], is_whole = whole_rows_of(bytes(data)), False
                 break
     if data.startswith(b"PAR1\x15"):  # It was compressed as a whole, or has been cut short.
         return ParquetFile(pyarrow.BufferReader(data))
     if data.startswith((b"ustar\0", b"ustar  \0"), 257):
         raise ValueError("it is a tar archive: list each of its files as tar://NAME::URL")
-    return CsvFile(bytes(data), landmark)
+    return CsvFile(bytes(data), landmark, is_whole)

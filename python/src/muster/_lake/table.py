@@ -13,13 +13,13 @@ from .errors import naming
 from .indexes import is_index
 from .listing import File
 from .opening import opened
+from .parquet_file import ParquetFile
 from .stored import has_changed
 from .urls import fresh_system, partitions_of
-from .written import UNDECLARED
+from .written import OF_A_FOLDER
 
 if TYPE_CHECKING:
     from .csv_file import CsvFile
-    from .parquet_file import ParquetFile
 
 _MOST_NAMES_SHOWN = 30
 
@@ -53,6 +53,8 @@ class Table(NamedTuple):
     kept: tuple[str, ...] = ()
     #: Whether a model has settled the features, so that none can be left out.
     is_settled: bool = False
+    #: The categories of a warm start's earlier trees, which stay categories even if a CSV file has only digits.
+    known_categories: tuple[str, ...] = ()
 
     @property
     def special(self) -> tuple[str, ...]:
@@ -77,7 +79,8 @@ class Table(NamedTuple):
         file = piece.file
         with naming(file.url), fresh_system(file.url) as (system, path):
             try:
-                with opened(file, system, path, self.landmark_in(file)) as contents:
+                # All of a CSV file's rows are in its first share.
+                with opened(file, system, path, self.landmark_in(file), only_head=piece.number > 0) as contents:
                     return self.cells_in(contents, piece)
             finally:
                 if has_changed(file, system, path):
@@ -88,9 +91,19 @@ class Table(NamedTuple):
         folders = partitions_of(file.url)
         return next((name for name in self.names if name not in folders), None)
 
+    def has_rows(self, contents: ParquetFile | CsvFile) -> bool:
+        if isinstance(contents, ParquetFile):
+            return not contents.is_empty
+        if not self.label:
+            contents.keep_rows_of_gaps(set(map(contents.spelling_of, self.features)))
+        is_header = not set(contents.names).isdisjoint(map(contents.spelling_of, self.names))
+        if contents.is_empty and any(contents.names) and not is_header:
+            raise ValueError(f"it has one line, which is no header of {listed(self.names)}: {listed(contents.names)}")
+        return not contents.is_empty
+
     def cells_in(self, contents: ParquetFile | CsvFile, piece: Piece) -> Cells:
         names = list(dict.fromkeys((*self.features, *self.special, *self.kept)))
-        if contents.is_empty:
+        if not self.has_rows(contents) or (piece.number and not isinstance(contents, ParquetFile)):
             nothing = pyarrow.Table.from_arrays([pyarrow.nulls(0)] * len(names), names)
             return Cells(nothing, self.label, self.weight, str(piece))
         own = self.spellings_in(contents, piece.file)
@@ -98,16 +111,18 @@ class Table(NamedTuple):
         texts = {spelt for name, spelt in own.items() if name not in numeric}
         first = contents.names[:1]  # Only for its length, if folders give all the columns.
         read, rows_before = contents.read([*dict.fromkeys(own.values())] or first, texts if own else first, piece[1:])
-        folders, fields, columns = partitions_of(piece.file.url), [], []
-        for name in names:
-            if name in own:
-                fields.append(read.field(own[name]).with_name(name))
-                columns.append(read[own[name]])
-            else:
-                fields.append(pyarrow.field(name, pyarrow.string(), metadata=UNDECLARED))
-                columns.append(pyarrow.repeat(pyarrow.scalar(folders[name] or None, pyarrow.string()), read.num_rows))
+        folders = self.folders_cells(piece.file, [name for name in names if name not in own], read.num_rows).arrow
+        fields = [read.field(own[name]).with_name(name) if name in own else folders.field(name) for name in names]
+        columns = [read[own[name]] if name in own else folders[name] for name in names]
         arrow = pyarrow.Table.from_arrays(columns, schema=pyarrow.schema(fields))
         return Cells(arrow, self.label, self.weight, str(piece), rows_before, self.is_settled)
+
+    def folders_cells(self, file: File, names: Sequence[str], row_count: int) -> Cells:
+        """Of those of the file's partitions."""
+        folders, kind = partitions_of(file.url), pyarrow.string()
+        columns = [pyarrow.repeat(pyarrow.scalar(folders[name] or None, kind), row_count) for name in names]
+        schema = pyarrow.schema([pyarrow.field(name, kind, metadata=OF_A_FOLDER) for name in names])
+        return Cells(pyarrow.Table.from_arrays(columns, schema=schema), self.label, self.weight, file.url)
 
     def spellings_in(self, contents: ParquetFile | CsvFile, file: File) -> dict[str, str]:
         """Of the agreed columns that the file holds itself. Its folders give the rest."""

@@ -3,27 +3,88 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy
 import pyarrow
 
-from .arrays import Array, as_array
+from .arrays import Array, as_array, taken
 from .labels import MISSING, MISSING_AMONG_NUMBERS, NUMBER, number_in
 
 #: The metadata of a column of such cells.
-UNDECLARED = {b"muster": b"undeclared"}
+UNDECLARED, OF_A_FOLDER = {b"muster": b"undeclared"}, {b"muster": b"folder"}
 #: A terminal's colours, and characters that take no room. Both Python's and Arrow's patterns can hold it.
 INVISIBLE = "\x1b\\[[0-9;]*m|[\x01-\x08\x0e-\x1b\x7f\xad\u200b-\u200f\u202a-\u202e\u2060-\u206f\ufeff]"
-#: With a decimal comma, with its thousands apart, or with a unit. As categories they would lose their order unnoticed.
-_OTHER_NOTATION = re.compile(
-    r"[-+\u2212]?[$€£¥]? ?(\d+([.,]\d+)?|\d{1,3}([,.' \xa0]\d{3})+([.,]\d+)?|(?i:inf(inity)?))\s?[%€]?"
+_DIGITS = r"(\pN+([.,]\pN+)?|[.,]\pN+|\pN{1,3}([,.'\x{2019}\pZ]\pN{2,3})+([.,]\pN+)?)(e[-+]?\d+)?"
+_SIGN = r"[-+(\x{2212}\x{2013}]?"
+#: With a decimal comma, thousands apart, a currency, or a sign elsewhere. As categories they would lose their order.
+_OTHER_NOTATION = rf"{_SIGN}(\pL{{0,2}}\p{{Sc}})?\pZ?{_SIGN}({_DIGITS}|inf(inity)?)\)?\pZ?[%\p{{Sc}}]?[-)]?"
+#: With a unit, such as 3.5 kg and EUR 3.50. So are sizes written, of which there are only a few.
+_AMOUNT = (
+    rf"{_SIGN}({_DIGITS}(\pZ[^\pN\pZ]{{1,5}}[23²³]?|[kmc]?[gm]|[km]?s|°[cf]?)|\pN*[.,]\pN+[^\pN\pZ]{{1,5}}"
+    rf"|(\pL{{2,3}}\.?\pZ|\pL{{3}}){_SIGN}[\pN,.']*[.,]\pN\pN)\)?"
 )
-_TIME = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:\d\d.*)?")
+_TIME = r"\d{4}-\d\d-\d\d([T ]\d\d:\d\d.*)?"
 #: A column with more different numbers for each different word holds numbers, and its words are mistakes.
 _MOST_NUMBERS_TO_A_WORD = 10
+_MOST_MISTAKES = _FEWEST_AMOUNTS = 100
+_MOST_NUMBERS = _MOST_NUMBERS_TO_A_WORD * _MOST_MISTAKES
+
+
+class Written(NamedTuple):
+    """The different cells of a column. Each set is cut off at a size beyond which it decides nothing."""
+
+    #: In any notation.
+    numbers: frozenset[str] = frozenset()
+    amounts: frozenset[str] = frozenset()
+    words: frozenset[str] = frozenset()
+    #: Whether any cell is neither a plain number nor a gap, and whether any word is no time.
+    has_text: bool = False
+    has_other_words: bool = False
+
+    @staticmethod
+    def of(cells: Any) -> tuple[Written, Array]:
+        """Also says which of the cells are neither plain numbers nor gaps."""
+        from pyarrow import compute
+
+        def matching(pattern: str, among: Array) -> Array:
+            found = numpy.zeros(len(cells), bool)
+            own = taken(cells, numpy.flatnonzero(among))
+            found[among] = as_array(compute.match_substring_regex(own, f"^({pattern})$", ignore_case=True), bool)
+            return found
+
+        def some(among: Array, most: int) -> frozenset[str]:
+            return frozenset(taken(cells, numpy.flatnonzero(among)).unique()[:most].to_pylist())
+
+        cells = compute.utf8_trim_whitespace(compute.replace_substring_regex(cells, INVISIBLE, ""))
+        is_filled = ~matching(f"|(?-i:{MISSING.pattern})|{MISSING_AMONG_NUMBERS.pattern}", numpy.ones(len(cells), bool))
+        is_text = is_filled & ~matching(f"{NUMBER.pattern}|true|false", is_filled)
+        is_word = is_text & ~matching(_OTHER_NOTATION, is_text)
+        is_amount = matching(_AMOUNT, is_word)
+        numbers, amounts = some(is_filled & ~is_word, _MOST_NUMBERS), some(is_amount, _MOST_NUMBERS)
+        words, has_others = some(is_word & ~is_amount, _MOST_MISTAKES + 1), is_word & ~matching(_TIME, is_word)
+        return Written(numbers, amounts, words, bool(is_text.any()), bool(has_others.any())), is_text
+
+    def merged(self, other: Written) -> Written:
+        numbers, amounts, words = (
+            own if len(own) >= _MOST_NUMBERS else own | its for own, its in zip(self[:3], other[:3])
+        )
+        has_text, has_others = self.has_text or other.has_text, self.has_other_words or other.has_other_words
+        return Written(numbers, amounts, words, has_text, has_others)
+
+    @property
+    def are_numbers(self) -> bool:
+        numbers, words = len(self.numbers), len(self.words)
+        if len(self.amounts) >= _FEWEST_AMOUNTS:
+            numbers += len(self.amounts)
+        else:
+            words += len(self.amounts)
+        return words <= _MOST_MISTAKES and numbers >= _MOST_NUMBERS_TO_A_WORD * words
+
+    @property
+    def are_times(self) -> bool:
+        return bool(self.words) and not self.has_other_words and not self.are_numbers
 
 
 def is_number_or_gap(cell: str) -> bool:
@@ -35,15 +96,6 @@ def are_plain_numbers(column: Any) -> bool:
         column.cast(pyarrow.float64())
         return True
     return False
-
-
-def kind_of(cells: Iterable[str]) -> str:
-    """Is "number", "text" or "time"."""
-    filled = {cell for cell in map(_bare, cells) if not _is_gap(cell)}
-    words = [cell for cell in filled if number_in(cell) is None and not _OTHER_NOTATION.fullmatch(cell)]
-    if len(filled) - len(words) >= _MOST_NUMBERS_TO_A_WORD * len(words):
-        return "number"
-    return "time" if all(map(_TIME.fullmatch, words)) else "text"
 
 
 def numbers_in(column: Any) -> tuple[Array, Array]:

@@ -108,15 +108,16 @@ def _refuse_inside(url: str, source: object) -> None:
 def _of_one_schema(over: Pass, writer: _Writer) -> list[_Draft]:
     """Only reading a CSV file shows its types, so the pieces whose types are too narrow are done again."""
     by_piece, types = over.results(writer.write), KeptTypes()
-    for piece, drafts in zip(over.pieces, by_piece):
-        with naming(str(piece)):
-            for draft in drafts:
-                types.add(draft.kept)
-    schema = types.schema
-    if narrow := [k for k, drafts in enumerate(by_piece) if any(draft.kept != schema for draft in drafts)]:
+    while True:  # A cell that the common type would change makes that text.
+        for piece, drafts in zip(over.pieces, by_piece):
+            with naming(str(piece)):
+                for draft in drafts:
+                    types.add(draft.kept)
+        schema = types.schema
+        if not (narrow := [k for k, drafts in enumerate(by_piece) if any(draft.kept != schema for draft in drafts)]):
+            return [draft for drafts in by_piece for draft in drafts]
         for number, drafts in zip(narrow, over.results(writer._replace(kept=schema).write, narrow)):
             by_piece[number] = drafts
-    return [draft for drafts in by_piece for draft in drafts]
 
 
 class _Output:

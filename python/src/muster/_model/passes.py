@@ -12,7 +12,7 @@ from typing import Any, Callable, NamedTuple, TypeVar
 
 import numpy
 
-from .._categories.texts import Texts
+from .._categories.misses import Misses, Noted, warn_of_misses
 from .._forest.files import piece_bytes_for
 from .._forest.retries import despite_failures
 from .._forest.rows import Array
@@ -87,7 +87,10 @@ class Pass:
         fewest = self._staff.size * (_TASKS_OF_A_WORKER if self._model_bytes <= self._memory // 2 else 1)
         bundles = _bundled(pieces, fewest, self._task_bytes)
         stage = Stage(f"predict-{uuid.uuid4().hex[:12]}", _predict, terms, bundles)
-        return [own for bundle in self._staff.results(stage) for own in bundle]
+        done = list(self._staff.results(stage))
+        if numbers is None:
+            warn_of_misses([each for _, noted in done for each in noted])
+        return [own for bundle, _ in done for own in bundle]
 
 
 def _bundled(pieces: Sequence[Piece], fewest: int, most_bytes: float) -> list[list[Piece]]:
@@ -98,16 +101,17 @@ def _bundled(pieces: Sequence[Piece], fewest: int, most_bytes: float) -> list[li
     return [[piece for _, piece in own] for _, own in groupby(zip(places, pieces), itemgetter(0))]
 
 
-def _predict(desk: Desk, terms: Terms, pieces: Sequence[Piece]) -> list[list[Any]]:
+def _predict(desk: Desk, terms: Terms, pieces: Sequence[Piece]) -> tuple[list[list[Any]], Noted]:
     """A task. Small pieces go through the groves together, since those that the desk cannot hold are read each time."""
     results: list[list[Any]] = [[] for _ in pieces]
     row_bytes = 8 * terms.outline.feature_count + 24 * terms.outline.width + 16
     most_rows = max(_FEWEST_ROWS_AT_ONCE, desk.memory // _ROWS_TO_MEMORY // row_bytes)
     waiting: list[tuple[int, Cells]] = []
+    noted: Noted = []
     row_count = size = 0
 
     def finish_waiting() -> None:
-        means, first = _means(desk, terms, [cells for _, cells in waiting]), 0
+        means, first = _means(desk, terms, [cells for _, cells in waiting], noted), 0
         for number, cells in waiting:
             results[number].append(terms.finish(cells, means[first : first + cells.row_count]))
             first += cells.row_count
@@ -123,21 +127,20 @@ def _predict(desk: Desk, terms: Terms, pieces: Sequence[Piece]) -> list[list[Any
             row_count, size = row_count + cells.row_count, size + cells.arrow.nbytes
     if waiting:
         finish_waiting()
-    return results
+    return results, noted
 
 
-def _means(desk: Desk, terms: Terms, slices: Sequence[Cells]) -> Array:
+def _means(desk: Desk, terms: Terms, slices: Sequence[Cells], noted: Noted) -> Array:
+    """It adds to `noted`."""
     table, batches = terms.table, terms.outline.batches
     matrix = numpy.empty((sum(cells.row_count for cells in slices), len(table.features)), numpy.float32, order="F")
     numpy.concatenate([cells.numbers(table.features, table.categories) for cells in slices], out=matrix)
-    texts = {
-        feature: Texts.joined([Texts.of(*cells.texts(table.features[feature])) for cells in slices])
-        for feature in batches[0].categories
-    }
 
     def matrix_for(batch: int) -> Array:
         for feature, ranks in batches[batch].categories.items():
-            matrix[:, feature] = ranks.of_rows(texts[feature])
+            parts, misses = zip(*(ranks.of_rows(cells, table.features[feature]) for cells in slices))
+            matrix[:, feature] = numpy.concatenate(parts)
+            noted.append((table.features[feature], batch, Misses.together(misses)))
         return matrix
 
     def grove_at(number: int) -> Grove:

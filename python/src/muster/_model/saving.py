@@ -26,7 +26,7 @@ from .trees import Tree
 
 T = TypeVar("T")
 
-VERSION = 1
+VERSION = 2
 _MAGIC = b"MUSTERFOREST"
 _START = struct.Struct("<12sI")
 #: The head's length and digest, and the magic again.
@@ -138,8 +138,8 @@ class Saved:
         end = size - _END.size
         if end < _START.size:
             raise ValueError("it has been cut short")
-        if (version := _START.unpack(start)[1]) != VERSION:
-            raise ValueError(f"it has version {version} of the format, but release {RELEASE} reads version {VERSION}")
+        if (version := _START.unpack(start)[1]) not in range(1, VERSION + 1):
+            raise ValueError(f"it has version {version} of the format, but release {RELEASE} reads 1 to {VERSION}")
         length, digest, magic = _END.unpack(self._read(end, _END.size))
         if magic != _MAGIC or not 0 < length <= end:
             raise ValueError("it has been cut short, or is damaged")
@@ -147,7 +147,7 @@ class Saved:
 
     def _categories(self, block: Block) -> dict[int, Ranks]:
         columns = json.loads(bytes(self._unpacked(block)))
-        return {own["feature"]: Ranks(dict(zip(own["values"], own["ranks"])), own["others"]) for own in columns}
+        return {own["feature"]: _ranks_from_json(own) for own in columns}
 
     def _unpacked(self, block: Block, fault: str = "it is damaged") -> Any:
         return pyarrow.decompress(self._checked(block, fault), block.plain_length, "zstd")
@@ -178,8 +178,17 @@ def array_from_json(saved: dict[str, Any]) -> Array:
 
 
 def _ranks_as_json(feature: int, ranks: Ranks) -> dict[str, Any]:
-    values, others = ranks
-    return {"feature": feature, "values": list(values), "ranks": list(values.values()), "others": others}
+    return {
+        "feature": feature,
+        "values": list(ranks.by_value),
+        "ranks": list(ranks.by_value.values()),
+        "others": ranks.of_others,
+        "lookup": ranks.lookup,
+    }
+
+
+def _ranks_from_json(saved: dict[str, Any]) -> Ranks:
+    return Ranks(dict(zip(saved["values"], saved["ranks"])), saved["others"], saved.get("lookup", 1))
 
 
 def _packed(plain: bytes) -> tuple[bytes, int, str]:

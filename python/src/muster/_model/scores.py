@@ -63,6 +63,9 @@ def _as_labels(classes: Array, label: str) -> tuple[Labels, Array]:
 def _hits(classes: tuple[Labels, Array], cells: Cells, means: Array) -> _Hits:
     """The rule that gives a fit's files their classes also tells which of the model's a label stands for."""
     (known, places), (labels, which) = classes, cells.labels()
+    if labels.dtype is None:  # A CSV file's labels have lost their spaces, so the classes must lose theirs.
+        own = {text.strip(): text for text in known.texts}
+        labels = labels._replace(texts=[text if text in known.texts else own.get(text, text) for text in labels.texts])
     _, (of_known, of_labels) = classes_of([known, labels], ["the model", cells.url], cells.label)
     weights, is_right = _weights_of(cells), of_known[places][means.argmax(1)] == of_labels[which]
     knows = bool(numpy.isin(of_labels, of_known).any())

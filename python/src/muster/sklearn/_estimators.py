@@ -28,7 +28,7 @@ from .._model.forest import Batch
 from .._run.run import Run
 from ._class_weights import check_class_weight
 from ._out_of_bag import ScoredOutOfBag
-from ._serving import ScoringFiles, Serving, names_of
+from ._serving import ScoringFiles, Serving, decoded, names_of
 from ._training import Training
 from ._trees import compressed
 from ._warm_start import Earlier
@@ -189,7 +189,7 @@ class _Forest(ScoredOutOfBag, Serving):
             if isinstance(y, str):
                 summary, texts = self._read(training, earlier, X, y, sample_weight, features, exclude)
             else:
-                held, texts = self._validate(earlier, X, y, sample_weight, features, exclude)
+                held, texts = self._validate(earlier, X, decoded(y), decoded(sample_weight), features, exclude)
                 summary = training.hold(held)
             _check_sizes(summary)
             own_classes = getattr(self, "classes_", None)
@@ -266,11 +266,13 @@ class _Forest(ScoredOutOfBag, Serving):
             has_classes=is_classifier(self),
             features=features,
             exclude=exclude,
+            known_categories=earlier.categories,
             piece_bytes=piece_bytes_for(training.memory),
         )
-        categories = dict.fromkeys(map(table.features.index, table.categories))
-        earlier.check(len(table.features), table.features, categories)
+        earlier.check(len(table.features), table.features, list(map(table.features.index, table.categories)))
         census = training.read(table, pieces, self.growth)
+        categories = dict.fromkeys(map(table.features.index, census.table.categories))
+        earlier.check(len(table.features), table.features, categories)
         self.feature_names_in_, self.n_features_in_ = numpy.array(table.features, object), len(table.features)
         if census.classes is not None:
             self.classes_, self.n_classes_ = census.classes, len(census.classes)

@@ -1,27 +1,36 @@
-"""The frames of pandas, polars and Arrow, whose columns are chosen by name and may hold text."""
+"""The frames of pandas, polars and Arrow. Their columns become Arrow's, and are then read as a file's are."""
 
 from __future__ import annotations
 
-import warnings
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy
 import pyarrow
-from sklearn.utils import check_array
 
+from .._categories import format_1
+from .._categories.misses import Misses
 from .._categories.ranks import Ranks
-from .._categories.texts import GAPS, Texts
+from .._categories.texts import Texts
 from .._forest.rows import Array
-from .._lake.arrays import as_array, taken
-from .._lake.cells import Cells, is_text, kind_of
+from .._lake.cells import USABLE_KINDS, Cells, kind_of
 from .._lake.choice import Choice, log_features
-from .._lake.indexes import are_row_numbers, is_index, may_be_index, warn_of_row_numbers
+from .._lake.indexes import (
+    are_row_numbers,
+    is_index,
+    is_nameless,
+    may_be_index,
+    warn_of_row_numbers,
+    warn_unless_it_counts_rows,
+)
+from .._lake.kinds import warn_of_merged
+from .._lake.spellings import merged_in
 from .._lake.table import listed
 
-#: So many rows seldom have only values that are really new.
-_FEWEST_ROWS_TO_WARN = 100
+#: How `str` spells an object that is a gap.
+GAPS_AS_SPELT = "None", "nan", "NaN", "<NA>", "NaT"
 
 
 class Features(NamedTuple):
@@ -38,43 +47,50 @@ def for_training(X: Any, names: Sequence[str], choice: Choice) -> Features:
     chosen = list(choice.features or (name for name in names if name not in choice.exclude and not is_index(name)))
     _require(names, chosen)
     if choice.features is None:
-        numbering = [name for name in filter(may_be_index, chosen) if are_row_numbers(name, numpy.asarray(X[name]))]
+        for name in filter(is_nameless, names):
+            if name not in choice.exclude and names.count(name) == 1:
+                warn_unless_it_counts_rows(name, _cells_of(name, _as_arrow(X[name])))
+        doubtful = filter(may_be_index, chosen)
+        numbering = [name for name in doubtful if are_row_numbers(name, _as_numpy(name, X[name]))]
         if numbering:
             warn_of_row_numbers(numbering)
         chosen = [name for name in chosen if name not in numbering]
     if not chosen:
         raise ValueError("the table has no features")
-    kinds = {name: _kind_of(X[name]) for name in chosen}
-    choice.refuse({name: kind for name, kind in kinds.items() if kind not in ("number", "text", "null")})
-    texts = {feature: _texts_of(X[name], name) for feature, name in enumerate(chosen) if kinds[name] == "text"}
+    plain_names = _plain_numbers(X)
+    arrows = {name: _own_arrow(X[name]) for name in chosen if name not in plain_names}
+    kinds = {name: _kind_of(X[name], arrow) for name, arrow in arrows.items()}
+    choice.refuse({name: kind for name, kind in kinds.items() if kind not in USABLE_KINDS})
+    texts = {}
+    for feature, name in enumerate(chosen):
+        if kinds.get(name) == "text":
+            own = _cells_of(name, _as_category(X[name], arrows[name]), is_settled=False).texts(name)
+            warn_of_merged(name, merged_in(*own))
+            texts[feature] = Texts.of(*own)
     log_features(chosen, [chosen[feature] for feature in texts])
-    return Features(chosen, _matrix_of(X, chosen, set(texts)), texts)
+    return Features(chosen, _numbers_in(X, chosen, set(texts)), texts)
 
 
-def for_predicting(X: Any, names: Sequence[str], features: Sequence[str], categories: dict[int, Ranks]) -> Array:
+def for_predicting(
+    X: Any, names: Sequence[str], features: Sequence[str], categories: dict[int, Ranks]
+) -> tuple[Array, dict[str, Misses]]:
     """The frame may have its columns in any order, and others beside them."""
     _require(names, features)
-    matrix = _matrix_of(X, features, set(categories))
+    if not len(X):
+        raise ValueError("the table has no rows")
+    matrix, misses = _numbers_in(X, features, set(categories)), {}
     for feature, ranks in categories.items():
-        texts = _texts_of(X[features[feature]], features[feature])
-        matrix[:, feature] = ranks.of_rows(texts)
-        if len(matrix) >= _FEWEST_ROWS_TO_WARN:
-            _warn_if_none_is_known(texts, ranks, features[feature])
-    return matrix
+        name, spell = features[feature], format_1.spelt if ranks.lookup == 1 else _as_category
+        cells = _cells_of(name, spell(X[name], _own_arrow(X[name])))
+        matrix[:, feature], misses[name] = ranks.of_rows(cells, name, may_have_lost_words=_is_pandas(X))
+    return matrix, misses
 
 
-def _warn_if_none_is_known(texts: Texts, ranks: Ranks, name: str) -> None:
-    """A column of ids is all new too, but all its values have one rank."""
-    values = taken(texts.values, numpy.flatnonzero(numpy.bincount(texts.which)))
-    if any(value.as_py() in ranks.by_value and value.as_py() not in GAPS for value in values):
-        return
-    new = [value for value in values.to_pylist() if value not in GAPS]
-    if len(new) > 1 and any(rank != ranks.of_others for value, rank in ranks.by_value.items() if value not in GAPS):
-        warnings.warn(
-            f"the model has seen none of the {len(new)} values of {name!r}, such as {min(new)!r}: they may be spelt"
-            " otherwise than in training",
-            stacklevel=2,
-        )
+def _as_numpy(name: str, column: Any) -> Array:
+    """Without a row if it holds no numbers."""
+    with suppress(ValueError):
+        return _cells_of(name, _as_arrow(column)).exact_numbers(name)
+    return numpy.empty(0)
 
 
 def _require(names: Sequence[str], features: Sequence[str]) -> None:
@@ -85,60 +101,86 @@ def _require(names: Sequence[str], features: Sequence[str]) -> None:
         )
 
 
-def _matrix_of(X: Any, features: Sequence[str], categories: set[int]) -> Array:
-    numeric = [feature for feature in range(len(features)) if feature not in categories]
-    if not numeric:
-        return numpy.zeros((len(X), len(features)), numpy.float32)
-    names = [features[feature] for feature in numeric]
-    frame = X.select(names) if isinstance(X, pyarrow.Table) else X[names]
-    if hasattr(getattr(frame, "sparse", None), "to_dense"):  # pandas's, if all its columns are sparse.
-        frame = frame.sparse.to_dense()
-    try:
-        numbers: Array = check_array(frame, dtype=numpy.float32, ensure_all_finite="allow-nan", input_name="X")
-    except (TypeError, ValueError) as error:
-        if others := [name for name in names if _kind_of(X[name]) not in ("number", "null")]:
-            raise ValueError(f"the columns {listed(others)} must hold numbers, as they did in training") from error
-        raise
-    if not categories:
-        return numbers
-    matrix = numpy.zeros((len(numbers), len(features)), numpy.float32, order="F")
-    matrix[:, numeric] = numbers
+def _is_pandas(X: Any) -> bool:
+    return hasattr(type(X), "iloc")
+
+
+def _cells_of(name: str, column: Any, is_settled: bool = True) -> Cells:
+    return Cells(pyarrow.table([column], [name]), "", None, "X", is_settled=is_settled)
+
+
+def _plain_numbers(X: Any) -> set[str]:
+    """The columns of pandas that are NumPy's arrays of numbers. Those are converted all at once, which is faster."""
+    dtypes = zip(X.columns, X.dtypes) if _is_pandas(X) else ()
+    return {name for name, dtype in dtypes if isinstance(dtype, numpy.dtype) and dtype.kind in "biuf"}
+
+
+def _numbers_in(X: Any, features: Sequence[str], categories: set[int]) -> Array:
+    plain_names, numeric = _plain_numbers(X), [k for k in range(len(features)) if k not in categories]
+    together = [feature for feature in numeric if features[feature] in plain_names]
+    with numpy.errstate(over="ignore"):
+        numbers: Any = X[[features[k] for k in together]].to_numpy(numpy.float32) if together else None
+    if together and numpy.isinf(numbers).any():  # Only the slow way names the cell.
+        together = []
+    if len(together) == len(features):
+        return numpy.asarray(numbers)
+    matrix = numpy.zeros((len(X), len(features)), numpy.float32, order="F")
+    if together:
+        matrix[:, together] = numbers
+    others = sorted(set(numeric).difference(together))
+    names = [features[feature] for feature in others]
+    cells = Cells(pyarrow.table([_as_arrow(X[name]) for name in names], names), "", None, "X", is_settled=True)
+    for feature, name in zip(others, names):
+        cells.fill(matrix[:, feature], name)
     return matrix
 
 
-def _as_arrow(column: Any) -> Any:
-    """None if it holds Python's objects of several kinds."""
+def _own_arrow(column: Any) -> Any:
+    """None if it holds Python's objects that no one type of Arrow's does."""
+    if isinstance(column, (pyarrow.Array, pyarrow.ChunkedArray)):
+        return column if isinstance(column, pyarrow.ChunkedArray) else pyarrow.chunked_array([column])
     try:
-        if isinstance(column, pyarrow.ChunkedArray):
-            return column
-        return column.to_arrow() if hasattr(type(column), "to_arrow") else pyarrow.array(column)
-    except (pyarrow.ArrowException, OverflowError):
+        if hasattr(type(column), "to_arrow"):
+            return column.to_arrow()
+        return pyarrow.array(column.sparse.to_dense() if hasattr(column, "sparse") else column)
+    except (pyarrow.ArrowException, OverflowError, TypeError):
         return None
 
 
-def _kind_of(column: Any) -> str:
-    if getattr(getattr(column, "dtype", None), "kind", "O") in "biufc":  # scikit-learn refuses the last.
-        return "number"
-    if (arrow := _as_arrow(column)) is None:
-        return "text" if any(isinstance(cell, str) for cell in column) else "number"
-    return kind_of(pyarrow.field("", arrow.type))
+def _as_arrow(column: Any) -> Any:
+    arrow = _own_arrow(column)
+    return _spelt(column) if arrow is None else arrow
 
 
-def _decoded(column: Any, kind: Any) -> Any:
-    """pandas's own types, such as the intervals of `cut`, become its objects again."""
-    if getattr(kind, "extension_name", "").startswith("pandas.") and pyarrow.types.is_dictionary(column.type):
-        whole = column.combine_chunks()
-        values = numpy.asarray(pyarrow.chunked_array([whole.dictionary]).to_pandas(), object)
-        return numpy.append(values, [None])[as_array(whole.indices.cast(pyarrow.int32()), numpy.int32, -1)]
-    return column.cast(kind).to_pylist()
+def _spelt(objects: Iterable[Any]) -> Any:
+    def text_of(cell: object) -> str | None:
+        text = cell.decode() if isinstance(cell, bytes) else str(cell)
+        return None if text in GAPS_AS_SPELT and not isinstance(cell, (str, bytes)) else text
+
+    return pyarrow.array(map(text_of, objects), pyarrow.large_string())
 
 
-def _texts_of(column: Any, name: str) -> Texts:
-    """Any value but a text or a whole number is spelt as a plain pipeline would spell it."""
-    arrow = _as_arrow(column)
-    kind = None if arrow is None else getattr(arrow.type, "value_type", arrow.type)
-    if kind is None or not (is_text(kind) or pyarrow.types.is_integer(kind)):
-        if isinstance(column, pyarrow.ChunkedArray):  # NumPy would get a value for each of a dictionary's gaps.
-            column = _decoded(column, kind)
-        arrow = pyarrow.array(numpy.asarray(column, object).astype(str))
-    return Texts.of(*Cells(pyarrow.table({name: arrow}), "", None, "X").texts(name))
+def _kind_of(column: Any, arrow: Any) -> str:
+    if arrow is not None:
+        return kind_of(pyarrow.field("", arrow.type))
+    return "text" if hasattr(column, "cat") or any(isinstance(cell, str) for cell in column) else "number"
+
+
+def _as_category(column: Any, arrow: Any) -> Any:
+    """Whatever its values are, a model can know them by their spelling."""
+    if arrow is None:
+        return _spelt(column)
+    is_coded = pyarrow.types.is_dictionary(arrow.type)
+    kind = arrow.type.value_type if is_coded else arrow.type
+    if pyarrow.types.is_temporal(kind):
+        return arrow if is_coded else arrow.dictionary_encode()
+    if kind_of(pyarrow.field("", kind)) in USABLE_KINDS:
+        return arrow
+    if is_coded and getattr(kind, "extension_name", "").startswith("pandas."):  # Such as the intervals of `cut`.
+        return pyarrow.chunked_array(map(_with_pandas_spelling, getattr(arrow, "chunks", [arrow])))
+    return _spelt(arrow.to_pandas() if isinstance(column, (pyarrow.Array, pyarrow.ChunkedArray)) else column)
+
+
+def _with_pandas_spelling(coded: Any) -> Any:
+    values = pyarrow.chunked_array([coded.dictionary]).to_pandas()
+    return pyarrow.DictionaryArray.from_arrays(coded.indices, _spelt(values))

@@ -3,22 +3,27 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from functools import partial
 from itertools import groupby
-from operator import itemgetter, methodcaller
-from typing import Any
+from operator import add, itemgetter, methodcaller
+from typing import Any, Callable
 
 import numpy
 from sklearn.pipeline import FeatureUnion, Pipeline, make_pipeline
-from sklearn.preprocessing import FunctionTransformer, TargetEncoder
+from sklearn.preprocessing import FunctionTransformer
 from sklearn.utils import check_array
 
+from .._categories import format_1
 from .._categories.ranks import Ranks
-from .._categories.texts import PADDING
+from .._lake.spellings import PADDING
 from .._model.forest import Batch
+from ._frames import GAPS_AS_SPELT
 from ._trees import renumbered
 
 #: Only this type of NumPy's decodes bytes as UTF-8, and only from that release on.
 _TEXT = "T" if numpy.lib.NumpyVersion(numpy.__version__) >= "2.2.3" else "U"
+#: Only `repr` tells these gaps from the texts that are spelt like them.
+_GAPS_AS_SHOWN = "None", "nan", "<NA>", "NaT", "np.float64(nan)", "np.float32(nan)", "Decimal('NaN')"
 
 
 def pipeline_of(forest: Any, features: Sequence[str], batches: Sequence[Batch]) -> Any:
@@ -27,8 +32,8 @@ def pipeline_of(forest: Any, features: Sequence[str], batches: Sequence[Batch]) 
     columns: list[tuple[str, Any]] = []
     for category, numbers in groupby(range(len(features)), lambda feature: feature if feature in categories else None):
         names = [features[feature] for feature in numbers]
-        steps = _for_numbers() if category is None else _for_texts(categories[category])
-        columns.append((f"from-{len(columns)}", make_pipeline(FunctionTransformer(itemgetter(names)), *steps)))
+        steps = _for_numbers(names) if category is None else _for_category(names[0], categories[category])
+        columns.append((f"from-{len(columns)}", steps))
     return Pipeline([("columns", FeatureUnion(columns)), ("forest", forest)])
 
 
@@ -48,15 +53,32 @@ def _spread(forest: Any, features: Sequence[str], batches: Sequence[Batch]) -> t
     return names, categories
 
 
-def _for_numbers() -> list[Any]:
-    return [FunctionTransformer(check_array, kw_args={"dtype": numpy.float32, "ensure_all_finite": "allow-nan"})]
+def _for_numbers(names: list[str]) -> Any:
+    return _chain(itemgetter(names), partial(check_array, dtype=numpy.float32, ensure_all_finite="allow-nan"))
 
 
-def _for_texts(category: Ranks) -> list[Any]:
-    """With one row for each value, the encoder's means are the ranks."""
-    values, ranks = numpy.array(list(category.by_value), object), numpy.array(list(category.by_value.values()), float)
-    encoder = TargetEncoder(target_type="continuous", smooth=0.0).fit(values[:, None], ranks)
-    encoder.target_mean_ = float(category.of_others)
-    as_objects = FunctionTransformer(numpy.asarray, kw_args={"dtype": object})
-    trimmed = FunctionTransformer(numpy.char.strip, kw_args={"chars": PADDING})
-    return [as_objects, FunctionTransformer(methodcaller("astype", _TEXT)), trimmed, as_objects, encoder]
+def _for_category(name: str, category: Ranks) -> Any:
+    """Each way gives a cell's rank or NaN. Later ways add more to theirs, so the least is the first that was found."""
+    read: Any
+    spell = [methodcaller("astype", _TEXT), methodcaller("tolist")]
+    if category.lookup == 1:
+        read, padding = [itemgetter([name]), partial(numpy.asarray, dtype=object), numpy.ravel], format_1.PADDING
+    else:  # Taken one by one, whole numbers stay whole beside a gap.
+        read, padding = [itemgetter(name), partial(numpy.fromiter, dtype=object)], PADDING
+    ways: list[tuple[Any, Any, Any]] = [
+        (spell, [methodcaller("strip", padding), *way.steps], way.ranks) for way in category.ways
+    ]
+    if category.lookup > 1 and category.by_value.keys() & GAPS_AS_SPELT:
+        ways.insert(0, ([], [repr], dict.fromkeys(_GAPS_AS_SHOWN, category.ways[0].ranks[""])))
+    span, found = 1 + max(category.of_others, *category.by_value.values(), 0), []
+    for number, (whole, steps, ranks) in enumerate(ways):
+        by_cell = [partial(map, step) for step in (*steps, ranks.get)]
+        as_column: Any = partial(numpy.array, dtype=float), methodcaller("reshape", -1, 1), partial(add, number * span)
+        found.append((f"way-{number}", _chain(*whole, *by_cell, list, *as_column)))
+    or_others = partial(numpy.nan_to_num, nan=len(ways) * span + category.of_others)
+    first: Any = or_others, methodcaller("min", axis=1, keepdims=True), methodcaller("__mod__", span)
+    return make_pipeline(_chain(*read), FeatureUnion(found), _chain(*first))
+
+
+def _chain(*functions: Callable[[Any], Any]) -> Any:
+    return make_pipeline(*map(FunctionTransformer, functions))

@@ -41,7 +41,7 @@ class ScoringFiles:
     def score(self: Any, X: Any, y: Any, sample_weight: Any = None) -> float:
         """The accuracy, or a regressor's R². If `y` and `sample_weight` name columns, the run's workers read files."""
         if not isinstance(y, str):
-            return float(super().score(X, y, sample_weight))  # type: ignore[misc]
+            return float(super().score(X, decoded(y), decoded(sample_weight)))  # type: ignore[misc]
         from .._model.scores import score
 
         return score(self._forest(), self._own_run(), self._threads(), X, y, sample_weight)
@@ -110,13 +110,24 @@ class Serving(BaseEstimator):  # type: ignore[misc]
     def _walked(self, walk: Callable[..., Array], X: Any) -> Array:
         forest = self._forest()
         features, batches = forest.outline.features, forest.outline.batches
-        if features is not None and (names := names_of(X)):
+        if names := names_of(X):
+            from .._categories.misses import Noted, warn_of_misses
             from ._frames import for_predicting
 
-            def matrix_for(batch: int) -> Array:
-                return for_predicting(X, names, features, batches[batch].categories)
+            if features is None:  # It was fitted on an array, so the columns count by their places.
+                validate_data(self, X, reset=False, skip_check_array=True)
+                if len(names) != self.n_features_in_:  # scikit-learn cannot count every frame's columns.
+                    raise ValueError(f"X has {len(names)} features, but the model needs {self.n_features_in_}")
+            noted: Noted = []
 
-            return walk(forest.held_groves(), matrix_for, self._threads())
+            def matrix_for(batch: int) -> Array:
+                matrix, misses = for_predicting(X, names, features or names, batches[batch].categories)
+                noted.extend((name, batch, own) for name, own in misses.items())
+                return matrix
+
+            found = walk(forest.held_groves(), matrix_for, self._threads())
+            warn_of_misses(noted)
+            return found
         if isinstance(X, (str, os.PathLike)):
             raise ValueError(f"predictions for the files of {os.fspath(X)} are written by predict_to(source, folder)")
         if batches[0].categories:
@@ -203,6 +214,12 @@ def names_of(X: Any) -> list[str]:
     """Of a frame's columns, if they all have one. Arrow's tables have `column_names`, and others `columns`."""
     names = list(getattr(X, "column_names" if hasattr(type(X), "column_names") else "columns", ()))
     return names if all(isinstance(name, str) for name in names) else []
+
+
+def decoded(column: Any) -> Any:
+    """NumPy would get a value for each gap of one of Arrow's dictionaries. Anything else is left as it is."""
+    kind = getattr(column, "type", None) if hasattr(type(column), "null_count") else None
+    return column.cast(kind.value_type) if hasattr(kind, "index_type") and kind is not None else column
 
 
 def _own_class(model: Any) -> Any:

@@ -30,6 +30,10 @@ class Earlier:
                 f"n_estimators is {model.n_estimators}, but a warm start keeps the {len(self.trees)} fitted trees"
             )
 
+    @property
+    def categories(self) -> list[str]:
+        return [] if self.names is None else [self.names[feature] for feature in self._batches[0].categories]
+
     def choice(self, features: Any, exclude: Any) -> tuple[Any, Any]:
         """Its own features, so that a later table may have them in another order, and others beside them."""
         if self.names is None or features is not None:

@@ -1,0 +1,103 @@
+"""How a cell finds its value in a model: as it is written, and failing that by what it stands for.
+
+A way's steps are all Python's own functions, so that the pipeline of `to_sklearn()` can take the very same ones.
+"""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Sequence
+from decimal import Decimal
+from functools import partial
+from typing import Any, Callable, NamedTuple
+
+import numpy
+
+from .._lake.arrays import Array
+from .._lake.labels import NUMBER
+from .._lake.spellings import GAPS, WORDS_FOR_GAPS
+
+_TRUTHS = ("True", "true", "TRUE"), ("False", "false", "FALSE")
+_NO_NUMBER = re.compile(rf"\A(?!(?:{NUMBER.pattern})\Z).*", re.IGNORECASE | re.DOTALL)
+_TIME_OR_INTERVAL = re.compile(r"\d{4}-\d\d-\d\d|-?\d+ day|\d+:\d\d:\d\d|[(\[]-?\d")
+#: What one writer puts into those and another leaves out.
+_FILLING = re.compile(
+    r"""(?<=^\d{4}-\d\d-\d\d)[T\ ](?:00:00:00(?:\.0*)?$)?  # What follows a day, and its midnight.
+    |(?<=:\d\d)\.0+(?!\d)|(?<=:\d\d\.\d{3})0+(?!\d)|(?<=:\d\d\.\d{6})0+(?!\d)  # The zeros after seconds.
+    |(?<=\d\ day)s?,?(?:\ \+?(?:0?0:00:00$|0(?=\d:))?)?|^0\ days\ 0?(?=\d+:)  # pandas's durations and Python's.
+    |\.0(?=,\ |[)\]]$)  # An interval's whole ends.""",
+    re.VERBOSE,
+)
+#: pandas's reader and spreadsheets change the last digits of a longer one.
+_LONG_FRACTION, _ROUNDED = 15, "{:.12g}".format
+_ALL_GAPS = dict.fromkeys((*GAPS, *WORDS_FOR_GAPS))
+_LARGEST_FLOAT32 = float(numpy.finfo(numpy.float32).max)
+
+
+class Way(NamedTuple):
+    #: They turn a cell's text into its key.
+    steps: Sequence[Callable[[Any], Any]]
+    ranks: dict[Any, int]
+
+    def ranks_of(self, texts: Any) -> Array:
+        """With NaN for those that it does not find."""
+        for step in self.steps:
+            texts = map(step, texts)
+        return numpy.array(list(map(self.ranks.get, texts)), float)
+
+
+class Lookup:
+    def __init__(self, by_value: dict[str, int]) -> None:
+        """If several values can be meant, it is the shortest number, or else the first value."""
+        #: For a number or a truth that stands for values of different ranks: two of those.
+        self.rivals: dict[Any, tuple[str, str]] = {}
+        self._by_value, self._first = by_value, dict[Any, str]()
+        self.ways = [Way((), {**self._gaps_and_truths(), **by_value})]
+        without_filling = partial(_FILLING.sub, "")
+        if times := [value for value in by_value if _TIME_OR_INTERVAL.match(value)]:
+            self.ways.append(Way([without_filling], {without_filling(own): by_value[own] for own in reversed(times)}))
+        numbers, only_number = sorted(filter(NUMBER.fullmatch, by_value), key=len), partial(_NO_NUMBER.sub, "NaN")
+        if numbers:
+            self.ways.append(Way([only_number, Decimal], self._by_number(numbers)))
+        if fractions := [value for value in numbers if len(value) > _LONG_FRACTION and not float(value).is_integer()]:
+            rounded = {_ROUNDED(float(value)): by_value[value] for value in reversed(fractions)}
+            self.ways.append(Way([only_number, float, _ROUNDED], rounded))
+
+    def _gaps_and_truths(self) -> dict[str, int]:
+        ranks: dict[str, int] = {}
+        if words := [value for value in self._by_value if value in _ALL_GAPS]:
+            ranks = dict.fromkeys(_ALL_GAPS, self._by_value["" if "" in words else words[0]])
+        for spellings in _TRUTHS:
+            for value in filter(self._by_value.__contains__, spellings):
+                ranks.update(dict.fromkeys(spellings, self._claim(spellings[0], value)))
+        return ranks
+
+    def _by_number(self, numbers: list[str]) -> dict[Decimal, int]:
+        ranks = {(key := Decimal(value)): self._claim(key, value) for value in numbers}
+        for value in numbers:
+            for spelling in _as_floats(value):
+                if (key := Decimal(spelling)) != Decimal(value):
+                    ranks[key] = self._claim(key, value)
+        return ranks
+
+    def _claim(self, key: object, value: str) -> int:
+        first = self._first.setdefault(key, value)
+        if self._by_value[first] != self._by_value[value]:
+            self.rivals[key] = first, value
+        return self._by_value[first]
+
+    def rivals_for(self, cell: str) -> tuple[str, ...]:
+        """Of a typed number or truth, which has lost the spelling that it had in a file."""
+        return self.rivals.get(Decimal(cell) if NUMBER.fullmatch(cell) else cell, ())
+
+
+def _as_floats(value: str) -> Sequence[str]:
+    """Beside a gap, pandas rounds a long code. And a fraction of 32 bits is spelt at length once it is widened."""
+    if len(value) < 8 and value.isdigit():
+        return ()
+    wide = float(value)
+    if wide.is_integer() or abs(wide) > _LARGEST_FLOAT32:
+        return [repr(wide)]
+    narrow = numpy.float32(wide)
+    spellings = str(narrow), repr(float(narrow))
+    return spellings if _ROUNDED(wide) in (_ROUNDED(float(own)) for own in spellings) else [repr(wide)]

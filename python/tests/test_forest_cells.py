@@ -1,0 +1,378 @@
+"""One meaning for a cell: generated tables go through every writer, format and frame, in training and predicting."""
+
+import csv
+import datetime
+import io
+import pickle
+import warnings
+from decimal import Decimal
+
+import numpy
+import pandas
+import polars
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+
+from muster.sklearn import RandomForestRegressor, load
+
+ROWS = 480
+DAYS = pandas.to_datetime(["2027-01-01", "2027-01-02", "2027-03-01", "2027-03-02"])
+#: In each, no two values stand for the same, so every reader leaves them apart.
+CATEGORIES = {
+    "words": ["oak", "Oak", "é,é", 'the "best"', "two\nlines", "5' 3\"", "back\\slash"],
+    "padded": [" oak", "elm\xa0", "\u3000ash\t", "fir\u200b"],
+    "zeros": ["007", "02134", "10", "0"],
+    "digits and a word": ["007", "1.50", "+44", "1e3", ".5", "TRUE", "other"],
+    "fractions as text": ["1.50", "+2.25", "1e3", ".5"],
+    "truths as text": ["TRUE", "false"],
+    "integers": [7, -3, 100_000, 0],
+    "long integers": [10**17 + 1000 * k + 1 for k in range(4)],
+    "floats": [7.0, 0.1, 1e-5, 1e17],
+    "narrow floats": numpy.array([7, 0.1, 2.7, 1e-5], "f4"),
+    "decimals": [Decimal("1.50"), Decimal("7.00"), Decimal("-0.25")],
+    "truths": [True, False],
+    "days": DAYS,
+    "times": DAYS + pandas.to_timedelta([0, 1500, 3_600_000, 1], "ms"),
+    "dates": [day.date() for day in DAYS],
+    "durations": pandas.to_timedelta([1, 24, 49, -1], "h"),
+}
+#: How the rows that lack a value show that.
+GAPS = ["no gap", None, "", "NA", "NULL", "None", "nan", "\\N", "#N/A", "<NA>"]
+NUMBERS = [
+    pandas.array([0.25, -3, 1e-7, None], "float64"),
+    pandas.array([0.1, 2.7, 9, None], "Float32"),
+    pandas.array([1, 2**40, -5, None], "Int64"),
+    pandas.array([True, False, None], "boolean"),
+    pandas.array([Decimal("1.10"), Decimal("-2.35"), None], pandas.ArrowDtype(pyarrow.decimal128(9, 2))),
+    numpy.array([3, 1, 200], "u1"),
+]
+
+
+def table_of(kind, gap, seed):
+    random, values = numpy.random.default_rng(seed), CATEGORIES[kind]
+    count = len(values) + (gap != "no gap")
+    which, numbers = random.permutation(numpy.arange(ROWS) % count), NUMBERS[seed % len(NUMBERS)]
+    if isinstance(gap, str) and gap != "no gap":
+        values = [*values, gap]
+    places = random.integers(len(numbers), size=ROWS)
+    code = pandas.Categorical.from_codes(numpy.where(which < len(values), which, -1), values)
+    return pandas.DataFrame({"code": code, "x": numbers.take(places), "y": 10.0 * which + places})
+
+
+def plain(arrow):
+    return arrow.cast(pyarrow.schema(own.with_type(getattr(own.type, "value_type", own.type)) for own in arrow.schema))
+
+
+def arrow_of(frame):
+    return pyarrow.Table.from_pandas(frame, preserve_index=False)
+
+
+def as_spark(frame, path):
+    def spelt(cell):
+        is_quoted = any(each in cell for each in ',"\n')
+        return '"' + cell.replace("\\", "\\\\").replace('"', '\\"') + '"' if is_quoted else cell
+
+    rows = csv.reader(io.StringIO(frame.to_csv(index=False)))
+    path.write_text("".join(",".join(map(spelt, row)) + "\n" for row in rows))
+
+
+def in_two_files(frame, path):
+    """Each has only its own values, as those of two days would."""
+    path.mkdir()
+    for name, part in ("0", frame[:3]), ("1", frame[3:]):
+        part.assign(code=part.code.cat.remove_unused_categories()).to_parquet(path / name, index=False)
+
+
+WRITERS = {
+    "pandas's CSV": lambda frame, path: frame.to_csv(path, index=False),
+    "a spreadsheet's CSV": lambda frame, path: frame.to_csv(
+        path, index=False, sep=";", quoting=csv.QUOTE_ALL, encoding="utf-8-sig", lineterminator="\r\n"
+    ),
+    "Spark's CSV": as_spark,
+    "polars's CSV": lambda frame, path: polars.from_arrow(plain(arrow_of(frame))).write_csv(path),
+    "Arrow's CSV": lambda frame, path: pyarrow.csv.write_csv(plain(arrow_of(frame)), path),
+    "pandas's Parquet": lambda frame, path: frame.to_parquet(path, index=False),
+    "two Parquet files": in_two_files,
+    "polars's Parquet": lambda frame, path: polars.from_arrow(plain(arrow_of(frame))).write_parquet(path),
+}
+FRAMES = {
+    "pandas": lambda frame: frame,
+    "objects": lambda frame: frame.astype(object),
+    "pandas with Arrow's types": lambda frame: plain(arrow_of(frame)).to_pandas(types_mapper=pandas.ArrowDtype),
+    "Arrow": arrow_of,
+    "Arrow in chunks": lambda frame: pyarrow.concat_tables([arrow_of(frame[:7]), arrow_of(frame[7:])]),
+    "Arrow's dictionaries": lambda frame: (own := arrow_of(frame)).set_column(1, "x", own["x"].dictionary_encode()),
+    "a batch": lambda frame: pyarrow.RecordBatch.from_pandas(frame),
+    "polars": lambda frame: polars.from_arrow(plain(arrow_of(frame))),
+}
+CSV_READERS = {
+    "pandas": pandas.read_csv,
+    "pandas, as text": lambda path: pandas.read_csv(path, dtype={"code": str}, keep_default_na=False, na_values=[""]),
+    "polars": lambda path: polars.read_csv(path, infer_schema_length=None),
+    "Arrow": lambda path: pyarrow.csv.read_csv(path, parse_options=pyarrow.csv.ParseOptions(newlines_in_values=True)),
+}
+OBJECTS = "object", str(NUMBERS[4].dtype)
+TABLES = [
+    (kind, gap)
+    for number, (kind, values) in enumerate(CATEGORIES.items())
+    for gap in (GAPS[:2] + GAPS[2:][number % 2 :: 2] if isinstance(values[0], str) else GAPS[:2])
+]
+
+
+def forest():
+    return RandomForestRegressor(1, bootstrap=False, random_state=0)
+
+
+def written(model, source, folder, **settings):
+    model.predict_to(source, folder / "out", **settings)
+    return pyarrow.parquet.read_table(folder / "out")
+
+
+def files_of(table, kind, folder):
+    for number, (writer, write) in enumerate(WRITERS.items()):
+        if kind != "durations" or writer not in ("polars's CSV", "Arrow's CSV"):  # They fail, or write bare counts.
+            write(table, folder / str(number))
+            yield writer, folder / str(number)
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.parametrize(("kind", "gap"), TABLES)
+def test_a_row_has_one_prediction(tmp_path, kind, gap):
+    """Each row's target tells its cells, so a cell that is taken for another gives a wrong prediction."""
+    table = table_of(kind, gap, TABLES.index((kind, gap)))
+    expected, are_times = table.y.tolist(), kind in ("days", "times", "dates", "durations")
+    forest().fit(table, table.y, exclude=["y"]).save(tmp_path / "model")
+    models = {"a frame": load(tmp_path / "model"), "Arrow": forest().fit(arrow_of(table), table.y, exclude=["y"])}
+    files = dict(files_of(table, kind, tmp_path))
+    models["Parquet"] = forest().fit(files["two Parquet files"], "y")
+    frames = {name: convert(table) for name, convert in FRAMES.items()}
+    frames.update({f"CSV in {name}": read(files["pandas's CSV"]) for name, read in CSV_READERS.items()})
+    if kind in ("words", "padded", "digits and a word"):  # A CSV file of digits alone holds numbers.
+        models["CSV"] = forest().fit(files["Spark's CSV"], "y")
+        models["pandas's reading"] = forest().fit(frames["CSV in pandas"], table.y, exclude=["y"])
+    elif not are_times:
+        read = frames["CSV in pandas"].astype({"code": "category"})
+        if read.code.dtype.categories.dtype.kind != "f" or kind != "long integers":  # pandas has rounded those.
+            models["pandas's reading"] = forest().fit(read, table.y, exclude=["y"])
+    if are_times:
+        with pytest.raises(ValueError, match="column 'code' must hold text, but holds"):
+            models["Arrow"].score(files.pop("polars's Parquet"), "y")
+    for source, model in models.items():
+        pipeline = pickle.loads(pickle.dumps(model.to_sklearn()))
+        for name, frame in frames.items():
+            assert model.predict(frame).tolist() == expected, (source, name)
+            if isinstance(frame, (pandas.DataFrame, polars.DataFrame)):
+                # scikit-learn raises an error for pandas's NA among numbers that are objects.
+                own = frame.assign(x=table.x.astype(float)) if str(frame["x"].dtype) in OBJECTS else frame
+                assert pipeline.predict(own).tolist() == expected, (source, name, "pipeline")
+        for name, path in files.items():
+            assert model.score(path, "y") == 1, (source, name)
+    for name, path in files.items():
+        out = written(models["a frame"], path, tmp_path, keep=["y"])
+        assert out["prediction"].to_pylist() == out["y"].to_pylist() == expected, name
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.parametrize("writer", WRITERS)
+def test_values_that_stand_for_the_same_stay_apart(tmp_path, writer):
+    values = ["007", "7", "7.0", "1.1", "1.10", "true", "True", "NA", "None", "nan", "<NA>", None, "oak"]
+    table = pandas.DataFrame({"code": pandas.Categorical(values * 40), "y": list(range(len(values))) * 40})
+    WRITERS[writer](table, tmp_path / "rows")
+    for model in forest().fit(table[["code"]], table.y), forest().fit(tmp_path / "rows", "y"):
+        assert model.score(tmp_path / "rows", "y") == 1
+        for frame in table, table.astype(object), polars.from_pandas(table):
+            assert model.predict(frame).tolist() == model.to_sklearn().predict(frame).tolist() == table.y.tolist()
+
+
+@pytest.mark.parametrize(
+    ("values", "words"),
+    [(["007", "7"], "'7' from '007'"), (["TRUE", "true"], "'true' from 'TRUE'"), (["NA", ""], "'NA' from a gap")],
+)
+def test_a_frame_whose_reader_has_merged_values_gives_a_warning(tmp_path, values, words):
+    table = pandas.DataFrame({"code": [*values, "oak"] * 60, "y": [0, 1, 2] * 60})
+    table[table.y < 2].to_csv(tmp_path / "rows", index=False)
+    with pytest.warns(UserWarning, match=f"tells {words} in 'code'"):
+        forest().fit(table[["code"]], table.y).predict(pandas.read_csv(tmp_path / "rows"))
+
+
+@pytest.mark.parametrize(("values", "words"), [(["a", "a "], "'a' and 'a '"), (["", None], "a gap and ''")])
+def test_typed_cells_that_count_as_one_value_give_a_warning(tmp_path, values, words):
+    table = pandas.DataFrame({"code": values, "y": [0, 1]})
+    table.to_parquet(tmp_path / "rows")
+    for arguments in (table[["code"]], table.y), (tmp_path / "rows", "y"):
+        with pytest.warns(UserWarning, match=f"'code' has both {words}"):
+            forest().fit(*arguments)
+
+
+@pytest.mark.parametrize("writer", ["pandas's CSV", "two Parquet files"])
+def test_every_path_warns_once_of_many_unseen_values(tmp_path, writer):
+    table = table_of("words", "no gap", 0)
+    model = forest().fit(table, table.y, exclude=["y"])
+    new = table.assign(code=table.code.cat.rename_categories({"oak": "OAK", "Oak": "OAk"}))
+    WRITERS[writer](new, path := tmp_path / "rows")
+    for call in lambda: model.predict(new), lambda: model.score(path, "y"), lambda: written(model, path, tmp_path):
+        with pytest.warns(UserWarning, match="not seen the values of 'code' in 138 of 480 rows, such as 'OAK'") as told:
+            call()
+        assert len(told) == 1
+
+
+@pytest.mark.parametrize("frame", [pandas.DataFrame, polars.DataFrame, pyarrow.table])
+@pytest.mark.parametrize("unit", ["M8[us]", "m8[us]"])
+@pytest.mark.filterwarnings("ignore:X has feature names")
+def test_times_do_not_pass_for_numbers(frame, unit):
+    seconds = numpy.arange(10)
+    for X in pandas.DataFrame({"at": seconds}), seconds[:, None]:
+        with pytest.raises(ValueError, match="column 'at' must hold numbers, but holds"):
+            forest().fit(X, seconds).predict(frame({"at": seconds.astype(unit)}))
+
+
+def test_the_gaps_of_a_dictionary_of_targets_are_refused():
+    X, y = numpy.arange(3)[:, None], pyarrow.chunked_array([pyarrow.array([0.5, None, 2]).dictionary_encode()])
+    for call in forest().fit, forest().fit(X, range(3)).score:
+        with pytest.raises(ValueError, match="NaN"):
+            call(X, y)
+
+
+def test_dictionaries_may_together_have_more_values_than_their_indexes_can_count():
+    days = [pandas.DataFrame({"code": pandas.Categorical(map(str, range(k, k + 100)))}) for k in (0, 100)] * 30
+    X, y = pyarrow.concat_tables(map(arrow_of, days)), numpy.arange(6000) % 2
+    assert forest().fit(X, y).predict(X).tolist() == y.tolist()
+
+
+def test_a_frame_with_no_rows_is_refused():
+    X = pandas.DataFrame({"code": ["a", "b"]})
+    with pytest.raises(ValueError, match="no rows"):
+        forest().fit(X, [0, 1]).predict(X[:0])
+
+
+@pytest.mark.parametrize("writer", [name for name in WRITERS if "CSV" in name])
+@pytest.mark.parametrize("features", [["code"], ["x"], ["code", "x"]])
+@pytest.mark.parametrize("empty", [[0], [3, 4], [9], range(10)])
+def test_a_row_of_gaps_keeps_its_place(tmp_path, writer, features, empty):
+    table = table_of("padded", None, 0)
+    model, new = forest().fit(table[features], table.y), table[features][:10].copy()
+    new.loc[list(empty)] = None
+    WRITERS[writer](new, tmp_path / "rows")
+    assert written(model, tmp_path / "rows", tmp_path)["prediction"].to_pylist() == model.predict(new).tolist()
+
+
+@pytest.mark.parametrize("padding", ["", " "])
+def test_a_spreadsheets_empty_rows_at_the_end_get_no_predictions(tmp_path, padding):
+    model = forest().fit(pandas.DataFrame({"x": [1, 2]}), [1, 2])
+    (tmp_path / "rows").write_text(f'id,x\n7,{padding}"1"\n\n,\n8,2\n,\n,\n\n')
+    assert written(model, tmp_path / "rows", tmp_path, keep=["id"])["id"].to_pylist() == [7, None, 8]
+
+
+def test_a_backslash_before_a_closing_quote_is_no_escape(tmp_path):
+    table = pandas.DataFrame({"path": ["C:\\a,\\", "\\\\b,", 'c\\"'], "x": range(3)})
+    table.to_csv(tmp_path / "rows", index=False)
+    out = written(forest().fit(table[["x"]], table.x), tmp_path / "rows", tmp_path, keep=["path"])
+    assert out["path"].to_pylist() == table.path.tolist()
+
+
+@pytest.mark.parametrize(
+    "times", [pyarrow.array([datetime.datetime(9999, 12, 31), None]), pyarrow.array([1, 10**18 + 1], "timestamp[ns]")]
+)
+def test_sparks_timestamps_are_kept_as_they_are(tmp_path, times):
+    table = pyarrow.table({"x": [0, 1], "at": times})
+    pyarrow.parquet.write_table(table, tmp_path / "rows", use_deprecated_int96_timestamps=True, store_schema=False)
+    out = written(forest().fit(table.select(["x"]), [0, 1]), tmp_path / "rows", tmp_path, keep=["at"])
+    assert out["at"].combine_chunks().equals(times)
+
+
+def test_a_kept_partition_has_the_same_type_every_night(tmp_path):
+    table = pandas.DataFrame({"x": [0, 1], "day": 10})
+    table.to_parquet(tmp_path / "lake", partition_cols=["day"])
+    out = written(forest().fit(table[["x"]], table.x), tmp_path / "lake", tmp_path, keep=["day"])
+    assert out["day"].to_pylist() == ["10", "10"]
+
+
+def outcome_of(cells, files, folder):
+    (folder := folder / str(files)).mkdir()
+    table = pandas.DataFrame({"a": cells, "y": numpy.arange(len(cells)) % 7})
+    for number, rows in enumerate(numpy.array_split(table.index, files)):
+        table.loc[rows].to_csv(folder / f"{number:03}", index=False)
+    try:
+        model = forest().fit(folder, "y")
+    except ValueError as error:
+        return "times" if "(time)" in str(error) else "spoilt" if "'a' must hold numbers" in str(error) else error
+    return "category" if model._batches[0].categories else "numbers", model.predict(table).tolist()
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd", "expected"),
+    [
+        (lambda row: row % 5, lambda row: "other", "category"),
+        (lambda row: row % 5, lambda row: "12e345" if row % 2 else "x", "category"),
+        (lambda row: row % 5, lambda row: "NA", "numbers"),
+        (lambda row: "", lambda row: "oak", "category"),
+        (lambda row: row % 50, lambda row: "other", "spoilt"),
+        (lambda row: row % 50, lambda row: f"x{row}", "category"),
+        (lambda row: "none yet", lambda row: row / 8, "spoilt"),
+        (lambda row: row % 5, lambda row: "1,5", "spoilt"),
+        (lambda row: "2027-01-31", lambda row: "never", "category"),
+        (lambda row: "", lambda row: "2027-01-31", "times"),
+    ],
+)
+def test_all_of_a_columns_cells_decide_its_kind_however_they_are_cut_into_files(tmp_path, usual, odd, expected):
+    """The driver does not look at the second of forty files."""
+    cells = [str((odd if 15 <= row < 30 else usual)(row)) for row in range(600)]
+    first, *others = (outcome_of(cells, files, tmp_path) for files in (1, 7, 40))
+    assert others == [first] * 2
+    assert expected in (first, first[0])
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd", "is_category"),
+    [([1, 2], ["oak", "1"], True), (["1", "2"], [0.5, 2], False), ([1, 2], pandas.Categorical([1.0, None]), True)],
+)
+def test_so_do_the_types_of_all_parquet_files(tmp_path, usual, odd, is_category):
+    for number in range(40):
+        pandas.DataFrame({"a": odd if number == 1 else usual, "y": [0, 1]}).to_parquet(tmp_path / f"{number:02}")
+    assert bool(forest().fit(tmp_path, "y")._batches[0].categories) == is_category
+
+
+@pytest.mark.parametrize(
+    "notation",
+    ["${:.2f}", "({:.2f})", "{:.2f}-", "{:.2f} kg", "{:.0f} km/h", "{:.1f}°C", "EUR {:.2f}", "R$ {:,.2f}", "{:.1f}K"],
+)
+def test_amounts_in_another_notation_are_refused(tmp_path, notation):
+    cells = [notation.format(abs(row) if notation[0] in "({" else row) for row in numpy.arange(-150, 150) * 12.25]
+    assert outcome_of(cells, 1, tmp_path) == "spoilt"
+
+
+@pytest.mark.parametrize(
+    "spell", [lambda k: f"{k % 5} kg", "shop {}".format, "{}A".format, lambda k: f"E{k / 10}", "{}-7".format]
+)
+def test_sizes_and_codes_are_no_amounts(tmp_path, spell):
+    assert outcome_of([spell(row % 300) for row in range(900)], 1, tmp_path)[0] == "category"
+
+
+def test_a_warm_start_knows_its_category_in_a_file_of_digits(tmp_path):
+    (tmp_path / "old").write_text("code,y\n" + "7,0\nother,1\n" * 40)
+    (tmp_path / "new").write_text("code,y\n" + "7,0\n8,1\n" * 40)
+    model = forest().set_params(warm_start=True).fit(tmp_path / "old", "y")
+    assert model.set_params(n_estimators=2).fit(tmp_path / "new", "y").predict(pandas.DataFrame({"code": [7]})) == 0
+
+
+@pytest.mark.parametrize("line", ["1,oak,2\n", '[{"x": 1, "y": 2}, {"x": 3, "y": 4}]'])
+def test_a_file_of_one_line_that_is_no_header_is_refused(tmp_path, line):
+    for number in range(40):
+        (tmp_path / f"{number:02}").write_text(line if number == 1 else "x,code,y\n1,oak,2\n")
+    model = forest().fit(tmp_path / "00", "y")
+    for call in forest().fit, model.score:
+        with pytest.raises(ValueError, match="01: it has one line, which is no header"):
+            call(tmp_path, "y")
+
+
+@pytest.mark.parametrize("name", ["", "Unnamed: 1"])
+@pytest.mark.parametrize(("cells", "is_told"), [([0.5, 2, 1], 1), (list("abc"), 1), ([2, 0, 1], 0), ([None] * 3, 0)])
+def test_a_column_with_no_name_is_left_out_with_a_warning_unless_it_counts_rows(tmp_path, name, cells, is_told):
+    table = pandas.DataFrame({"x": 0, name: cells, "y": 0})
+    table.to_csv(tmp_path / "0", index=False), table.to_parquet(tmp_path / "1")
+    for arguments in (table[["x", name]], table.y), (tmp_path / "0", "y"), (tmp_path / "1", "y"):
+        with warnings.catch_warnings(record=True) as told:
+            warnings.simplefilter("always")
+            assert forest().fit(*arguments).feature_names_in_.tolist() == ["x"]
+        assert sum("it has no name" in str(own.message) for own in told) == is_told
