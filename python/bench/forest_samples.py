@@ -82,7 +82,7 @@ def _place_of(top: FrameType, lane: str | None) -> str | None:
     else:
         return f"{phase}|idle|"
     # Its own threads only fetch and write.
-    kind = "storage" if inner & {"blobs.py", "storage.py", "threading.py"} else "arithmetic"
+    kind = "storage" if inner & {"blobs.py", "storage.py", "places.py", "threading.py"} else "arithmetic"
     if inner & {"_net", "_engine", "_tasks"}:
         kind = "idle" if "Shift.wait_for" in names else "waiting"
     return f"{phase}|{kind}|{source}"

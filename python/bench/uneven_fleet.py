@@ -40,9 +40,9 @@ _BYTES_OF_A_TURN = 256 << 10
 
 def work(bytes_a_second: float, stalls_a_byte: float) -> None:
     """It is `python -m muster.worker`, whose reads and writes take turns on its link."""
-    from muster._run import storage
+    from muster._forest.shelf import StorageShelf
 
-    link, read, write = threading.Lock(), storage.read, storage.write
+    link, read, write = threading.Lock(), StorageShelf.read, StorageShelf.write
 
     def carry(size: int) -> None:
         time.sleep(_STALL_SECONDS if random.expovariate(1) < size * stalls_a_byte else _REQUEST_SECONDS)
@@ -55,11 +55,11 @@ def work(bytes_a_second: float, stalls_a_byte: float) -> None:
         carry(len(data := read(*arguments)))
         return data
 
-    def slow_write(folder: str, name: str, data: memoryview) -> None:
+    def slow_write(shelf: StorageShelf, data: memoryview) -> str:
         carry(len(data))
-        write(folder, name, data)
+        return write(shelf, data)
 
-    storage.read, storage.write = slow_read, slow_write  # type: ignore[assignment]
+    StorageShelf.read, StorageShelf.write = slow_read, slow_write  # type: ignore[assignment]
     runpy.run_module("muster.worker", run_name="__main__")
 
 

@@ -18,10 +18,12 @@ from sklearn.metrics import r2_score
 
 import muster
 import muster.worker
-from muster._forest import files, front, harvest, out_of_bag, retries, shelf, shifts, staff, table
+from muster._forest import files, front, harvest, out_of_bag, shelf, shifts, staff, table
 from muster._forest.job import Job
 from muster._lake import Table, open_table
 from muster._run import storage
+from muster._storage import retries
+from muster._storage.systems import System
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
 
@@ -183,7 +185,7 @@ def test_small_files_share_a_task_and_a_large_one_is_cut(run, lake, monkeypatch)
 
 def test_each_worker_makes_one_call_and_the_driver_touches_no_bins(run, lake, expected, s3, monkeypatch):
     reads, writes = (
-        counted(monkeypatch, storage, "read"),
+        counted(monkeypatch, shelf.StorageShelf, "read"),
         counted(monkeypatch, storage, "write", lambda *all: len(all[2])),
     )
     with muster.Run(uuid.uuid4().hex, 2, storage=s3) as night:
@@ -196,23 +198,25 @@ def test_each_worker_makes_one_call_and_the_driver_touches_no_bins(run, lake, ex
 
 
 class Outage:
-    """Has one kind of read fail during one stage, a number of times."""
+    """Has one kind of request fail during one stage, a number of times. It is the table's or else the storage's."""
 
     def __init__(self, monkeypatch, stage, owner, name, failures):
-        self.failures, self.is_due, read, give = failures, False, getattr(owner, name), muster._forest.job.Job._give
+        method = {"read": "cat_file", "write": "open"}[name]
+        self.failures, self.is_due, ask, give = failures, False, System.ask, muster._forest.job.Job._give
 
         def note(job, order, terms):
             self.is_due = order.name.startswith(stage)
             give(job, order, terms)
 
-        def read_or_fail(*arguments):
-            if self.is_due and self.failures > 0:
+        def ask_or_fail(system, asked, path, *arguments, **options):
+            is_meant = asked == method and path.endswith(".parquet") == (owner is Table)
+            if is_meant and self.is_due and self.failures > 0:
                 self.failures -= 1
                 raise ConnectionResetError("the store is away")
-            return read(*arguments)
+            return ask(system, asked, path, *arguments, **options)
 
         monkeypatch.setattr(muster._forest.job.Job, "_give", note)
-        monkeypatch.setattr(owner, name, read_or_fail)
+        monkeypatch.setattr(System, "ask", ask_or_fail)
         monkeypatch.setattr(staff.Desk, "hold", lambda *_: None)
 
 
@@ -242,7 +246,7 @@ def test_one_that_keeps_failing_names_its_file_and_the_next_driver_has_the_finis
 ):
     monkeypatch.setattr(retries, "SECONDS_OF_TRYING", 0.2)
     outage, night = Outage(monkeypatch, stage, owner, name, failures=10**9), uuid.uuid4().hex
-    words = "reading .*/a.parquet" if owner is Table else "the forest's file [0-9a-f]{32} in storage"
+    words = "reading .*/a.parquet" if owner is Table else "-forest-[0-9a-f]+/[0-9a-f]{32}"
     with pytest.raises(OSError, match=f"{words}.*the store is away"), on_threads(name=night, storage=tmp_path) as first:
         fitted(lake, first)
     outage.failures, steps = 0, ["census", "survey", "bin", "trees", "out-of-bag"]

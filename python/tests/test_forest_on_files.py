@@ -19,7 +19,7 @@ from numpy.testing import assert_array_equal
 
 import muster
 from muster._model import outputs
-from muster._model.places import Place
+from muster._storage import Place
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, load
 
 

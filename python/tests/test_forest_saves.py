@@ -218,7 +218,7 @@ def test_saving_and_loading_outlast_a_short_outage(monkeypatch, tmp_path, either
 
 
 def test_a_save_that_is_forbidden_fails_at_once(monkeypatch):
-    failing(monkeypatch, "_open", [PermissionError("no such key")])
+    failing(monkeypatch, "_open", [PermissionError("no such key")] * 2)
     with pytest.raises(PermissionError, match="memory://lake/model: no such key"):
         classifier().save("memory://lake/model")
 

@@ -19,9 +19,10 @@ from drawn_forests import counted, drawn_forest, nodes_of, on_threads, with_code
 
 import muster
 import muster.worker
-from muster._forest import front, retries, shelf, table, transfers
+from muster._forest import front, shelf, table, transfers
 from muster._objects import Allreduce, Queue
-from muster._run import storage
+from muster._storage import retries
+from muster._storage.systems import System
 from muster._teams import captains, chores, members, subtrees, tops
 from muster._teams.board import Board
 from muster._teams.link import Link
@@ -87,14 +88,14 @@ def test_a_late_request_is_made_again_and_leaves_no_second_file(monkeypatch, tmp
     own = transfers.Transfers(shelf.StorageShelf(str(tmp_path / "work")))
     own.read(name := own.write(b"rows"))
     own.delete(name)
-    first, act, may_go_on = threading.Lock(), getattr(storage, action), threading.Event()
+    first, act, may_go_on = threading.Lock(), getattr(shelf.StorageShelf, action), threading.Event()
 
     def late_once(*arguments):
         if first.acquire(blocking=False):
             assert may_go_on.wait(60)
         return act(*arguments)
 
-    monkeypatch.setattr(storage, action, late_once)
+    monkeypatch.setattr(shelf.StorageShelf, action, late_once)
     name = own.write(b"rows")
     assert own.read(name) == b"rows"
     may_go_on.set()
@@ -523,22 +524,16 @@ def test_storage_that_fails_is_tried_again_or_leaves_the_finished_work(
     grafts = counted(monkeypatch, subtrees, "grafted")
     steps, left, name = counted(monkeypatch, *step, lambda *_: grafts[None]), [failures], uuid.uuid4().hex
 
-    def failing(action):
-        def act(*arguments):
-            if threading.current_thread() is not threading.main_thread() and grafts[None] == 3 and is_due():
-                left[0] -= 1
-                raise ConnectionResetError("the store is away")
-            return action(*arguments)
+    def failing(system, method, *arguments, ask=System.ask, **options):
+        is_workers = threading.current_thread() is not threading.main_thread()
+        if method in ("cat_file", "open") and is_workers and grafts[None] == 3 and left[0] > 0 and steps[3] > 0:
+            left[0] -= 1
+            raise ConnectionResetError("the store is away")
+        return ask(system, method, *arguments, **options)
 
-        return act
-
-    def is_due():
-        return left[0] > 0 and steps[3] > 0
-
-    for action in "read", "write":
-        monkeypatch.setattr(storage, action, failing(getattr(storage, action)))
+    monkeypatch.setattr(System, "ask", failing)
     if failures > 2:
-        with pytest.raises(OSError, match="the forest's file"), on_threads(1, name, storage=tmp_path) as night:
+        with pytest.raises(OSError, match=r"-forest-.* has failed for"), on_threads(1, name, storage=tmp_path) as night:
             fitted(lake, night)
         left[0] = 0
     with on_threads(1, name, storage=tmp_path) as night:

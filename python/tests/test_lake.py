@@ -165,8 +165,8 @@ def test_the_driver_looks_at_few_of_many_files(tmp_path, fetched):
 def test_a_long_list_on_s3_is_not_asked_for_file_by_file(s3, monkeypatch):
     system, urls = fsspec.filesystem("s3"), [f"{s3}/{number}.csv" for number in range(60)]
     system.pipe({url: f"a,label\n{number},x".encode() for number, url in enumerate(urls)})
-    call, methods = system._call_s3, []
-    monkeypatch.setattr(system, "_call_s3", lambda method, *a, **k: (methods.append(method), call(method, *a, **k))[1])
+    call, methods = type(system)._call_s3, []
+    monkeypatch.setattr(type(system), "_call_s3", lambda *a, **k: (methods.append(a[1]), call(*a, **k))[1])
     table, pieces = opened(urls)
     assert [method for method in methods if method != "list_objects_v2"] == ["get_object"] * 16
     assert frame_of(table, pieces)["a"] == list(range(60))
@@ -271,6 +271,7 @@ def test_a_failed_read_names_its_file_and_is_no_fault_of_the_contents(tmp_path, 
 
     fetched.clear()
     monkeypatch.setattr(system, "cat_file", failing)
+    monkeypatch.setattr("muster._storage.retries.SECONDS_OF_TRYING", 0)
     with pytest.raises(OSError, match=r"0\.pq: .*Forbidden"):
         table.read(piece)
 

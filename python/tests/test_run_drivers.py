@@ -22,7 +22,7 @@ from proxy import Proxy
 
 import muster
 import muster.worker
-from muster._run import results, storage, stranding
+from muster._run import results, stranding
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -397,7 +397,7 @@ def test_a_restart_does_without_the_files_that_were_lost_or_damaged(name, tmp_pa
 
 def test_files_are_synced_and_checked_and_go_when_the_run_is_cancelled(name, tmp_path, monkeypatch):
     synced = []
-    monkeypatch.setattr(storage.os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
     with muster.Run(name, workers=1, storage=tmp_path) as night:
         shared = night.share(numpy.ones(100_000))
         (file,) = tmp_path.glob("*/*")

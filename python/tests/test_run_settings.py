@@ -95,7 +95,7 @@ def test_a_jobs_leftovers_go_when_its_run_ends(tmp_path, ending):
     night = muster.Run(uuid.uuid4().hex, 0)
     folder = f"{storage.folder_in(str(tmp_path), night.client)}-job"
     storage.write(folder, "part", memoryview(b"rows"))
-    assert storage.read(folder, "part", 1, 3) == b"ow"
+    assert (storage.place_of(folder) / "part").read_range(1, 3) == b"ow"
     night.client.map("totals").set("root", 1)
     night._board.leftovers.set("job", [night._driver, folder, ["totals"]])
     ending(night)

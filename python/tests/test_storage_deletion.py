@@ -23,9 +23,9 @@ def test_a_file_that_another_process_deletes_first_fails_nothing(tmp_path, monke
         patch.setattr(os, "unlink", come_second)
         patch.setattr(os, "remove", come_second)
         if whole:
-            storage.delete_folder(folder)
+            storage.place_of(folder).remove_folder()
         else:
-            storage.delete(folder, "a")
+            (storage.place_of(folder) / "a").remove()
     assert sorted(path.name for path in tmp_path.rglob("*")) == ([] if whole else ["b", "c", "run"])
 
 
@@ -39,10 +39,11 @@ def test_reading_or_deleting_an_object_takes_one_request(s3, monkeypatch):
     folder, requests = f"{s3}/run", []
     for name in "", "rows":
         storage.write(folder, f"part-{name}", memoryview(name.encode()))
+    place = storage.place_of(folder)
     monkeypatch.setattr(S3FileSystem, "_call_s3", counted)
-    assert [storage.read(folder, "part-"), storage.read(folder, "part-rows")] == [b"", b"rows"]
+    assert [(place / "part-").read(), (place / "part-rows").read()] == [b"", b"rows"]
     for _ in range(2):
-        storage.delete(folder, "part-rows")
+        (place / "part-rows").remove()
     assert requests == ["get_object"] * 2 + ["delete_object"] * 2
     with pytest.raises(FileNotFoundError):
-        storage.read(folder, "part-rows")
+        (place / "part-rows").read()

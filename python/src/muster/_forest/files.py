@@ -20,7 +20,6 @@ from .._run.threads import map_on_threads
 from .categories import Orders, Unranked
 from .compressed import Compressed
 from .front import key_of
-from .retries import despite_failures
 from .rows import Array, Rows, joined
 from .shelf import Parcel
 from .staff import Desk, Staff, Stage
@@ -267,7 +266,7 @@ def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> _Counted:
 
 def _cells_of(desk: Desk, table: Table, piece: Piece) -> Cells:
     desk.check()
-    return despite_failures(f"reading {piece}", table.read, piece)
+    return table.read(piece)
 
 
 def _side_by_side(desk: Desk, pieces: Sequence[Piece], read: Callable[[Any], T], items: Iterable[Any]) -> list[T]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import logging
 import math
 import pickle
 import threading
@@ -17,7 +18,7 @@ from typing import Any, Callable
 import joblib
 
 from .._client import Client
-from .._errors import DidNotHappenError, MusterError, Status
+from .._errors import DidNotHappenError, MusterError, Status, without_secrets
 from .._handle import Blocking
 from .._objects import Map
 from .._release import RELEASE
@@ -124,11 +125,11 @@ class Job(Staff):
                 f"{room:,.0f}: give the run storage=",
             )
 
-    def own_maps(self, names: Sequence[str]) -> None:
+    def own_maps(self, names: Sequence[str], key: str | None = None) -> None:
         """They go when the job does."""
         self._maps = list(dict.fromkeys([*self._maps, *names]))
         entry = [last_of_generation(self._run._driver), self.place.folder, self._maps]
-        patiently(self._run._board.leftovers.set, self._claim[1], entry)
+        patiently(self._run._board.leftovers.set, key or self._claim[1], entry)
 
     def shelve(self, terms: object) -> Parcel:
         return self._transfers.put(terms)
@@ -319,7 +320,13 @@ class Job(Staff):
         self._abort_unfinished("the forest has failed")
         self._delete_maps(self._maps)
         self._transfers.close(WRITES_GRACE_SECONDS)
-        self.shelf.clear()
+        try:
+            self.shelf.clear()
+        except Exception as error:  # The forest, or the reason why there is none, matters more.
+            warning = f"The forest's working files stay until the run is closed: {error!r}"
+            logging.getLogger("muster").warning("%s", without_secrets(warning))
+            # Under another key, since an equal fit would replace the entry.
+            self.own_maps([], key=self.place.name)
         patiently(self._run._board.leftovers.remove, self._claim[1])
 
     def _delete_maps(self, names: Sequence[str]) -> None:

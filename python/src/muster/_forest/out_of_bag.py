@@ -187,7 +187,7 @@ def score_in_parts(
         if any(own is None for own in found):
             raise LostError("the forest's votes out of bag are gone from its working files")
         if number > 1 and isinstance(staff.shelf, SharedShelf):
-            map_on_threads("muster-forest", THREADS, staff.shelf.delete, earlier)
+            map_on_threads("muster-forest", THREADS, staff.shelf.free, earlier)
     sums, votes = zip(*found)
     totals: Any = map(sum, zip(*sums))
     return Sums(*totals), votes

@@ -1,6 +1,7 @@
 """Where a forest's large values wait between processes: in memory, a folder, the run's storage or the cluster.
 
 Each write gets a new name, which counts only once a task has committed it. So no reader meets half an object.
+A value's digest travels with its name, through the cluster, so nobody who can only change files passes the check.
 """
 
 from __future__ import annotations
@@ -22,10 +23,11 @@ from typing import Any, NamedTuple
 from .._client import Client
 from .._run import storage
 from .._run.board import patiently
+from .._run.pickling import digest_of
 from .._run.threads import Threads, map_on_threads, settle
-from .retries import despite_failures
+from .._storage import LostError as LostError
 
-#: What stands for a value on a shelf. Between processes it is a name, or a small value's own pickle.
+#: What stands for a value on a shelf. Between processes it is `NAME:DIGEST`, or a small value's own bytes.
 Parcel = Any
 
 _PREFIX = "muster-forest-"
@@ -36,10 +38,8 @@ _COPIES_AT_ONCE = 32
 #: The cluster keeps chunks in several maps, so that several groups share them.
 _CHUNK_BYTES, _MAPS = 1 << 20, 8
 _MARKER = "marker"
-
-
-class LostError(FileNotFoundError):
-    """Something has removed a forest's working files, so a later driver must begin again."""
+#: The first may have been damaged on its way.
+MOST_READINGS = 2
 
 
 class Shelf:
@@ -64,10 +64,21 @@ class SharedShelf(Shelf):
 
     def put(self, value: object, apart: bool = False) -> Parcel:
         pickled = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-        return pickled if len(pickled) < _LARGE_BYTES and not apart else self.write(pickled)
+        return pickled if len(pickled) < _LARGE_BYTES and not apart else f"{self.write(pickled)}:{digest_of(pickled)}"
 
     def get(self, parcel: Parcel) -> Any:
-        return pickle.loads(parcel if isinstance(parcel, bytes) else self.read(parcel))
+        return pickle.loads(parcel if isinstance(parcel, bytes) else self.checked(parcel))
+
+    def checked(self, parcel: str) -> bytes:
+        name, _, digest = parcel.partition(":")
+        for _attempt in range(MOST_READINGS):
+            if digest_of(data := self.read(name)) == digest:
+                return data
+        raise LostError(f"the forest's file {name} is damaged")
+
+    def free(self, parcel: str) -> None:
+        """Or a name that `write` has given."""
+        self.delete(parcel.partition(":")[0])
 
     def get_all(self, parcels: Sequence[Parcel]) -> Iterator[Any]:
         """A few reads run ahead of the caller."""
@@ -84,6 +95,7 @@ class SharedShelf(Shelf):
             yield ahead.popleft().result()
 
     def write(self, data: bytes | memoryview) -> str:
+        """Gives a name. Whoever reads by that must check the bytes against digests of its own."""
         raise NotImplementedError
 
     def read(self, name: str, start: int = 0, end: int | None = None) -> bytes:
@@ -123,12 +135,6 @@ class FolderShelf(SharedShelf):
     def delete(self, name: str) -> None:
         Path(self._folder, name).unlink(missing_ok=True)
 
-    def get(self, parcel: Parcel) -> Any:
-        if isinstance(parcel, bytes):
-            return super().get(parcel)
-        with self._lost_if_missing(), Path(self._folder, parcel).open("rb") as file:
-            return pickle.load(file)  # Arrays are read straight into their places.
-
     def get_all(self, parcels: Sequence[Parcel]) -> Iterator[Any]:
         return map(self.get, parcels)
 
@@ -154,44 +160,45 @@ class StorageShelf(SharedShelf):
         self.folder = folder
 
     def write(self, data: bytes | memoryview) -> str:
-        name = uuid.uuid4().hex
-        despite_failures(f"writing the forest's file {name} in storage", storage.write, self.folder, name, data)
+        storage.write(self.folder, name := f"{uuid.uuid4().hex}-{len(data)}", data)
         return name
 
     def read(self, name: str, start: int = 0, end: int | None = None) -> bytes:
+        place = storage.place_of(self.folder) / name
         try:
-            doing = f"reading the forest's file {name} in storage"
-            return despite_failures(doing, storage.read, self.folder, name, start or None, end)
+            return place.read(int(name.partition("-")[2])) if end is None else place.read_range(start, end)
         except FileNotFoundError:
             raise LostError(f"the forest's file {name} is gone from storage, or this worker sees another") from None
+        except OSError as error:
+            if self._answers():
+                raise LostError(f"the forest's file {name} cannot be read, though others can: {error}") from error
+            raise
 
     def delete(self, name: str) -> None:
-        with suppress(FileNotFoundError):  # Another attempt is deleting it too.
-            despite_failures(f"deleting the forest's file {name} in storage", storage.delete, self.folder, name)
+        with suppress(Exception):  # It then goes with the whole folder.
+            (storage.place_of(self.folder, "hasty") / name).remove()
 
-    def copied(self, names: Sequence[str]) -> StorageShelf:
+    def copied(self, parcels: Sequence[str]) -> StorageShelf:
         """A shelf that outlives this one."""
         kept = StorageShelf(f"{self.folder}-trees")
-
-        def copy(name: str) -> None:
-            despite_failures(
-                f"copying the forest's file {name} in storage", storage.copy, self.folder, kept.folder, name
-            )
-
-        map_on_threads("muster-forest", _COPIES_AT_ONCE, copy, names)
+        here, there = storage.place_of(self.folder), storage.place_of(kept.folder)
+        names = [parcel.partition(":")[0] for parcel in parcels]
+        map_on_threads("muster-forest", _COPIES_AT_ONCE, lambda name: (here / name).copy_to(there / name), names)
         return kept
 
     def prepare(self) -> None:
-        doing = f"writing the forest's file {_MARKER} in storage"
-        despite_failures(doing, storage.write, self.folder, _MARKER, memoryview(b""), is_new_place=True)
+        storage.write(self.folder, _MARKER, b"", "until refused")
 
     def is_intact(self) -> bool:
-        with suppress(LostError):
-            return self.read(_MARKER) == b""
-        return False
+        return bool((storage.place_of(self.folder) / _MARKER).details())
 
     def clear(self) -> None:
-        despite_failures("deleting the forest's files in storage", storage.delete_folder, self.folder)
+        storage.place_of(self.folder, "hasty").remove_folder()
+
+    def _answers(self) -> bool:
+        with suppress(Exception):
+            return (storage.place_of(self.folder, "hasty") / _MARKER).read(0) == b""
+        return False
 
 
 class ClusterShelf(SharedShelf):

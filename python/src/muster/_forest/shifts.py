@@ -6,7 +6,7 @@ import math
 import pickle
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, Callable, NamedTuple
 
 from .. import worker
@@ -127,7 +127,8 @@ class Shift:
     def clear_if_ended(self, *maps: str) -> None:
         """It may have written there after the driver cleared them."""
         if patiently(self.map.get, RECORD) is None:
-            self._shelf.clear()
+            with suppress(Exception):  # The driver sweeps again if its own clearing has failed too.
+                self._shelf.clear()
             for name in (self.map.name, *maps):
                 patiently(self.client.map(name).delete)
 

@@ -8,12 +8,14 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy
 import pyarrow
 
+from .._storage import Place
+from .._storage.globs import REQUESTS_AT_ONCE
 from .arrays import Array
 from .cells import USABLE_KINDS, Cells, kind_of
 from .choice import Choice, log_features
@@ -28,11 +30,11 @@ from .indexes import (
 )
 from .kept import KeptTypes
 from .kinds import Evidence, refuse_misfits, with_categories
-from .listing import REQUESTS_AT_ONCE, File, files_in
+from .listing import File, files_in
 from .opening import opened
 from .parquet_file import ParquetFile
 from .table import Piece, Table, candidates_in, listed
-from .urls import fresh_system, partitions_of
+from .urls import partitions_of
 from .written import are_plain_numbers
 
 if TYPE_CHECKING:
@@ -73,27 +75,24 @@ def open_table(
     looks: list[_Look] = []
     unknown, unseen = set(choice.exclude).difference(*(partitions_of(file.url) for file in files)), len(files)
     evidence: dict[str, Evidence] = {}
-    with ExitStack() as stack:
-        for batch in _spread(files):
-            looks, unseen = looks + _looks_at(batch, table, stack), unseen - len(batch)
-            unknown -= {name for name in unknown for _, own in looks if own.spelling_of(name) in own.names}
-            if looks and not unknown:
-                table = _with_columns(table, choice, looks)
-                evidence = _evidence_in(table, looks, choice)
-                if all(own.has_values for own in evidence.values()) or len(looks) >= _MOST_LOOKS_FOR_A_KIND:
-                    break
-        if not looks:
-            raise ValueError(f"{source} has no rows")
-        if unknown:
-            raise ValueError(
-                f"there are no columns {sorted(unknown)} to exclude among {listed(looks[0].contents.names)}"
-            )
-        table = with_categories(table, evidence)
-        if not unseen and all(isinstance(own, ParquetFile) or own.is_whole for _, own in looks):
-            refuse_misfits(table, evidence, looks[0].file.url)
-        if choice.features is None:
-            _warn_of_nameless(table, looks[0], piece_bytes)
-            table = _without_row_numbers(table, looks, piece_bytes)
+    for batch in _spread(files):
+        looks, unseen = looks + _looks_at(batch, table), unseen - len(batch)
+        unknown -= {name for name in unknown for _, own in looks if own.spelling_of(name) in own.names}
+        if looks and not unknown:
+            table = _with_columns(table, choice, looks)
+            evidence = _evidence_in(table, looks, choice)
+            if all(own.has_values for own in evidence.values()) or len(looks) >= _MOST_LOOKS_FOR_A_KIND:
+                break
+    if not looks:
+        raise ValueError(f"{source} has no rows")
+    if unknown:
+        raise ValueError(f"there are no columns {sorted(unknown)} to exclude among {listed(looks[0].contents.names)}")
+    table = with_categories(table, evidence)
+    if not unseen and all(isinstance(own, ParquetFile) or own.is_whole for _, own in looks):
+        refuse_misfits(table, evidence, looks[0].file.url)
+    if choice.features is None:
+        _warn_of_nameless(table, looks[0], piece_bytes)
+        table = _without_row_numbers(table, looks, piece_bytes)
     if not table.features:
         raise ValueError(f"{looks[0].file.url}: it has no features")
     log_features(table.features, table.categories)
@@ -108,17 +107,16 @@ def open_settled(source: object, table: Table, piece_bytes: int) -> list[Piece]:
     for first in range(0, len(order), REQUESTS_AT_ONCE):
         if is_parquet and first >= _MOST_LOOKS_AT_SETTLED:
             break
-        with ExitStack() as stack:
-            for look in _looks_at(order[first : first + REQUESTS_AT_ONCE], table, stack):
-                file, contents = look
-                with naming(file.url):
-                    own = table.spellings_in(contents, file)
-                    if isinstance(contents, ParquetFile):
-                        _check_types(table, {name: contents.schema.field(name) for name in own})
-                        kept.add(contents.schema.field(name) for name in table.kept if name in own)
-                if not first and not isinstance(contents, ParquetFile):
-                    _first_cells(table, look, piece_bytes).numbers(table.numeric)
-                is_parquet[file.url] = isinstance(contents, ParquetFile)
+        for look in _looks_at(order[first : first + REQUESTS_AT_ONCE], table):
+            file, contents = look
+            with naming(file.url):
+                own = table.spellings_in(contents, file)
+                if isinstance(contents, ParquetFile):
+                    _check_types(table, {name: contents.schema.field(name) for name in own})
+                    kept.add(contents.schema.field(name) for name in table.kept if name in own)
+            if not first and not isinstance(contents, ParquetFile):
+                _first_cells(table, look, piece_bytes).numbers(table.numeric)
+            is_parquet[file.url] = isinstance(contents, ParquetFile)
     if not is_parquet:
         raise ValueError(f"{source} has no rows")
     return _all_pieces(files, is_parquet, piece_bytes)
@@ -157,14 +155,15 @@ def _spread(files: list[File]) -> Iterator[list[File]]:
     yield from (others[k::count] for k in range(count))
 
 
-def _looks_at(files: list[File], table: Table, stack: ExitStack) -> list[_Look]:
-    def look(file: File, place: tuple[Any, str]) -> _Look | None:
-        with naming(file.url), opened(file, *place, table.landmark_in(file), only_head=True) as contents:
-            return _Look(file, contents) if table.has_rows(contents) else None
+def _looks_at(files: list[File], table: Table) -> list[_Look]:
+    def look(file: File) -> _Look | None:
+        with naming(file.url):
+            place = Place.of(file.url, "until refused")
+            with opened(file, place, table.landmark_in(file), only_head=True) as contents:
+                return _Look(file, contents) if table.has_rows(contents) else None
 
-    places = [stack.enter_context(fresh_system(file.url)) for file in files]
     with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
-        return list(filter(None, threads.map(look, files, places)))
+        return list(filter(None, threads.map(look, files)))
 
 
 def _with_columns(table: Table, choice: Choice, looks: list[_Look]) -> Table:

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 import pyarrow
 
+from .._storage import Place
 from .listing import File
 from .parquet_file import ParquetFile
 from .stored import Stored
@@ -20,10 +21,8 @@ _FEWEST_LINES_OF_A_HEAD = 50
 
 
 @contextmanager
-def opened(
-    file: File, system: Any, path: str, landmark: str | None, only_head: bool = False
-) -> Iterator[ParquetFile | CsvFile]:
-    stored = Stored(file, system, path)
+def opened(file: File, place: Place, landmark: str | None, only_head: bool = False) -> Iterator[ParquetFile | CsvFile]:
+    stored = Stored(file, place)
     try:
         yield _decoded(stored, landmark, only_head)
     except (OSError, pyarrow.ArrowException) as error:

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import io
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
+from .._storage import Place
 from .listing import File
-from .urls import forget_listings
 
 #: It holds most Parquet files' footers, and all of a small file.
 _TAIL_BYTES = 1 << 18
@@ -19,20 +19,17 @@ _BLOCK_BYTES = 1 << 20
 class Stored(io.RawIOBase):
     """A read is served from what has been fetched, if it can be. Otherwise it fetches a block at least."""
 
-    def __init__(self, file: File, system: Any, path: str) -> None:
-        self._system, self._path = system, path
+    def __init__(self, file: File, place: Place) -> None:
+        self._place = place
         self._position = 0
         #: What a fetch has raised. Decoders pass it on in their own words, or as bad contents.
         self.failure: BaseException | None = None
         if file.size is None or "::" in file.url:
-            self.tail: bytes = system.cat_file(path)
-            self.size = len(self.tail)
+            self._fetched = {0: place.read(file.size)}
         else:
-            self.tail, self.size = (
-                system.cat_file(path, start=max(0, file.size - _TAIL_BYTES), end=file.size),
-                file.size,
-            )
-        self._fetched = {self.size - len(self.tail): self.tail}  # A server may answer with the whole file.
+            self._fetched = place.read_ranges([(max(0, file.size - _TAIL_BYTES), file.size)])
+        ((start, self.tail),) = self._fetched.items()
+        self.size = start + len(self.tail)
 
     def fetch(self, ranges: Iterable[tuple[int, int]]) -> None:
         """Side by side, where the file system can."""
@@ -46,11 +43,11 @@ class Stored(io.RawIOBase):
                 ends.append(end)
         if not starts:
             return
-        for start, data in zip(starts, self._system.cat_ranges([self._path] * len(starts), starts, ends)):
-            if isinstance(data, BaseException):
-                self.failure = data
-                raise data
-            self._fetched[start] = data
+        try:
+            self._fetched.update(self._place.read_ranges(list(zip(starts, ends))))
+        except BaseException as failure:
+            self.failure = failure
+            raise
 
     def read(self, size: int | None = -1) -> bytes:
         return bytes(self.read_buffer(size))
@@ -85,8 +82,26 @@ class Stored(io.RawIOBase):
         return None
 
 
-def has_changed(file: File, system: Any, path: str) -> bool:
-    """Asked after a reading, it vouches for all that was read."""
-    forget_listings(system)
-    now = File.of(file.url, system.info(path))
-    return now.size != file.size or (bool(now.version and file.version) and now.version != file.version)
+@contextmanager
+def unchanged(file: File, during: str) -> Iterator[Place]:
+    """It looks after the reading, and so vouches for all that was read."""
+
+    def look(place: Place) -> None:
+        if not (details := place.details()):
+            raise FileNotFoundError
+        now = File.of(file.url, details)
+        if now.size != file.size or (now.version and file.version and now.version != file.version):
+            raise ValueError(f"it has changed during the {during}")
+
+    place = Place.of(file.url)
+    try:
+        yield place
+    except Exception:
+        try:
+            look(place.hasty)
+        except (ValueError, FileNotFoundError):
+            raise
+        except Exception:  # The store is away, as the reading has found.
+            pass
+        raise
+    look(place)

@@ -14,8 +14,8 @@ from .indexes import is_index
 from .listing import File
 from .opening import opened
 from .parquet_file import ParquetFile
-from .stored import has_changed
-from .urls import fresh_system, partitions_of
+from .stored import unchanged
+from .urls import partitions_of
 from .written import OF_A_FOLDER
 
 if TYPE_CHECKING:
@@ -77,14 +77,10 @@ class Table(NamedTuple):
 
     def read(self, piece: Piece) -> Cells:
         file = piece.file
-        with naming(file.url), fresh_system(file.url) as (system, path):
-            try:
-                # All of a CSV file's rows are in its first share.
-                with opened(file, system, path, self.landmark_in(file), only_head=piece.number > 0) as contents:
-                    return self.cells_in(contents, piece)
-            finally:
-                if has_changed(file, system, path):
-                    raise ValueError(f"it has changed during the {'scoring' if self.is_settled else 'training'}")
+        with naming(file.url), unchanged(file, "scoring" if self.is_settled else "training") as place:
+            is_later = piece.number > 0  # All of a CSV file's rows are in its first share.
+            with opened(file, place, self.landmark_in(file), only_head=is_later) as contents:
+                return self.cells_in(contents, piece)
 
     def landmark_in(self, file: File) -> str | None:
         """A column by which a CSV file's header can be found."""

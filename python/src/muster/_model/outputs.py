@@ -17,22 +17,19 @@ from typing import Any, Callable, NamedTuple
 
 import pyarrow.parquet
 
-from .._forest.retries import despite_failures
 from .._forest.rows import Array
 from .._lake import Cells, Table
 from .._lake.arrays import as_column, taken
 from .._lake.choice import names_in
 from .._lake.errors import naming
 from .._lake.kept import KeptTypes, kept_in
-from .._lake.listing import is_data
+from .._lake.listing import would_read
 from .._lake.table import listed
-from .._lake.urls import anchored
 from .._run.run import Run
-from .._run.storage import delete_folder
 from .._run.threads import map_on_threads
+from .._storage import Place, anchored, url_in
 from .forest import Forest
 from .passes import Pass
-from .places import Place, url_in
 
 _SUCCESS, _DRAFTS, _CLAIM = "_SUCCESS", "_muster-drafts-", "claim"
 _PART = re.compile(r"predictions-[0-9]+-[0-9a-f]{16}\.parquet")
@@ -68,7 +65,7 @@ class _Writer(NamedTuple):
         sink = pyarrow.BufferOutputStream()
         pyarrow.parquet.write_table(pyarrow.Table.from_arrays([*kept.columns, *columns], schema=schema), sink)
         data, name = memoryview(sink.getvalue()), uuid.uuid4().hex
-        despite_failures(f"writing to {self.folder}", (Place.of(self.folder) / self.drafts / name).write, [data])
+        (Place.of(self.folder) / self.drafts / name).write(data)
         return _Draft(name, len(data), hashlib.sha256(data).digest(), cells.row_count, kept.schema)
 
 
@@ -81,9 +78,9 @@ def predict_to(forest: Forest, run: Run | None, threads: int, source: object, fo
         if count > 1:
             raise ValueError(f"the predictions would have two columns {name!r}: take one out of keep=")
     source = list(source) if isinstance(source, Iterator) else source
+    output = _Output(url)
     _refuse_inside(url, source)
     over = Pass(forest, run, threads, source, Table("", None, False, (), kept=kept))
-    output = _Output(url)
     output.check([piece.file.url for piece in over.pieces])
     writer = _Writer(url, output.drafts, kept, names, None if classes is None else pyarrow.array(classes))
     try:
@@ -99,10 +96,8 @@ def predict_to(forest: Forest, run: Run | None, threads: int, source: object, fo
 def _refuse_inside(url: str, source: object) -> None:
     """Every later reading of that source would take the predictions for some of its rows."""
     for each in source if isinstance(source, (list, tuple)) else [source]:
-        if isinstance(each, (str, os.PathLike)):
-            root = anchored(os.fspath(each)).rstrip("/")
-            if url.startswith(f"{root}/") and is_data(url.removeprefix(root), ""):
-                raise ValueError(f"{url} lies inside the source {root}: give the predictions a folder of their own")
+        if isinstance(each, (str, os.PathLike)) and would_read(root := anchored(os.fspath(each)).rstrip("/"), url):
+            raise ValueError(f"{url} lies inside the source {root}: give the predictions a folder of their own")
 
 
 def _of_one_schema(over: Pass, writer: _Writer) -> list[_Draft]:
@@ -124,12 +119,12 @@ class _Output:
     def __init__(self, url: str) -> None:
         self._url, self.drafts = url, f"{_DRAFTS}{uuid.uuid4().hex}"
         with naming(url):
-            self._place = Place.of(url)
+            self._place = Place.of(url, "until refused")
+            if (details := self._place.details()) and details["type"] == "file" and details["size"]:
+                raise ValueError("it is a file, but predictions need a folder")
 
     def check(self, sources: Sequence[str]) -> None:
         with naming(self._url):
-            if (details := self._place.details()) and details["type"] == "file" and details["size"]:
-                raise ValueError("it is a file, but predictions need a folder")
             if read := next((url for url in sources if url.startswith(self._url.rstrip("/") + "/")), None):
                 raise ValueError(f"it holds {read}, which is to be read: give the predictions a folder of their own")
             self._parts()
@@ -137,7 +132,8 @@ class _Output:
     def claim(self) -> None:
         """Of two calls that overlap, at least one finds the other's claim and removes it, which fails that call."""
         with naming(self._url):
-            (self._place / self.drafts / _CLAIM).write([])
+            (self._place / self.drafts / _CLAIM).write(b"")
+            self._place = self._place._replace(patience="full")
             others = [name for name in self._place.entries() if name.startswith(_DRAFTS) and name != self.drafts]
             self._each(lambda name: (self._place / name / _CLAIM).remove(), others)
         for name in others:
@@ -149,7 +145,7 @@ class _Output:
         digits, hidden = max(5, len(str(len(drafts) - 1))), self._place / self.drafts
         parts = {f"predictions-{k:0{digits}}-{digest}.parquet": draft for k, draft in enumerate(drafts)}
         with naming(self._url):
-            earlier, written = set(self._parts()), despite_failures("listing it", hidden.entries)
+            earlier, written = set(self._parts()), hidden.entries()
         if _CLAIM not in written:
             raise OSError(f"{self._url}: another call of predict_to has taken the folder over, or it was emptied")
         if any(written.get(draft.name, {}).get("size") != draft.size for draft in drafts):
@@ -162,22 +158,19 @@ class _Output:
             self._place.sync()
             if set(self._parts()) != parts.keys():
                 raise ValueError("another call of predict_to is writing there too")
-            self._each(lambda place: place.write([]), [self._place / _SUCCESS])
+            self._each(lambda place: place.write(b""), [self._place / _SUCCESS])
             self._place.sync()
 
     def clear(self, drafts: str) -> None:
-        with suppress(OSError):  # A late worker is writing there. Readers skip the folder, and the next call clears it.
-            delete_folder(f"{self._url.rstrip('/')}/{drafts}")
+        with suppress(Exception):  # Readers skip the folder, and the next call clears it.
+            (self._place / drafts).hasty.remove_folder()
 
     def _parts(self) -> list[str]:
         """It refuses a folder in which readers would find anything else."""
-        names = [name for name in despite_failures("listing it", self._place.entries) if name[0] not in "_."]
+        names = [name for name in self._place.entries() if name[0] not in "_."]
         if others := sorted(name for name in names if not _PART.fullmatch(name)):
             raise ValueError(f"it holds {listed(others)}, which are no predictions: give those a folder of their own")
         return names
 
     def _each(self, action: Callable[[Any], object], items: Sequence[Any]) -> None:
-        def do(item: object) -> None:
-            despite_failures("changing it", action, item)
-
-        map_on_threads("muster-model", _REQUESTS_AT_ONCE, do, items)
+        map_on_threads("muster-model", _REQUESTS_AT_ONCE, action, items)

@@ -14,7 +14,6 @@ import numpy
 
 from .._categories.misses import Misses, Noted, warn_of_misses
 from .._forest.files import piece_bytes_for
-from .._forest.retries import despite_failures
 from .._forest.rows import Array
 from .._forest.shelf import Parcel
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
@@ -117,7 +116,7 @@ def _predict(desk: Desk, terms: Terms, pieces: Sequence[Piece]) -> tuple[list[li
             first += cells.row_count
 
     for number, piece in enumerate(pieces):
-        whole = despite_failures(f"reading {piece}", terms.table.read, piece)
+        whole = terms.table.read(piece)
         for start in range(0, whole.row_count, most_rows):
             cells = whole.part(start, most_rows)
             if waiting and (row_count + cells.row_count > most_rows or size > desk.memory // _ROWS_TO_MEMORY):

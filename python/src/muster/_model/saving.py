@@ -8,23 +8,19 @@ import struct
 import uuid
 from collections.abc import Iterator
 from contextlib import suppress
-from typing import Any, Callable, NamedTuple, TypeVar
+from typing import Any, Callable, NamedTuple
 
 import numpy
 import pyarrow
 
 from .._categories.ranks import Ranks
-from .._forest.retries import despite_failures
 from .._forest.rows import THREADS, Array
 from .._lake.errors import naming
 from .._release import RELEASE
-from .._run.storage import _is_local
 from .._run.threads import map_on_threads
+from .._storage import Place, url_in
 from .forest import Batch, Forest, Outline
-from .places import Place, url_in
 from .trees import Tree
-
-T = TypeVar("T")
 
 VERSION = 2
 _MAGIC = b"MUSTERFOREST"
@@ -46,30 +42,21 @@ def save(url: object, forest: Forest, estimator: dict[str, Any], load: Callable[
     """`estimator` is whatever else the model has, as JSON can hold it. The file takes its place only if it loads."""
     url = url_in(url, "a model's place")
     with naming(url):
-        place = Place.of(url)
+        place = Place.of(url, "until refused")
         draft = place.parent / f".muster-saving-{uuid.uuid4().hex}"
-
-        def write() -> None:
-            draft.write(_parts_of(forest, estimator))
+        if place.details().get("type") == "directory":
+            raise ValueError("it is a folder, but a model is saved as one file")
+        try:
+            draft.write_parts(lambda: _parts_of(forest, estimator))
             try:
                 load(Saved(url, draft))
             except (TypeError, ValueError) as error:
                 raise ValueError(f"the model is not saved, since it could not be loaded again: {error}") from None
             draft.replace(place)
             place.parent.sync()
-
-        if _patiently(place, "looking for it", place.details).get("type") == "directory":
-            raise ValueError("it is a folder, but a model is saved as one file")
-        try:
-            _patiently(place, "writing it", write)
         finally:
             with suppress(Exception):  # What has failed before tells more.
-                draft.remove()
-
-
-def _patiently(place: Place, doing: str, action: Callable[[], T]) -> T:
-    """A night's model should outlast an object store's short outage. Waiting would not mend a disk's error."""
-    return action() if _is_local(place.system) else despite_failures(doing, action, is_new_place=True)
+                draft.hasty.remove()
 
 
 def _parts_of(forest: Forest, estimator: dict[str, Any]) -> Iterator[bytes]:
@@ -111,13 +98,13 @@ class Saved:
     def __init__(self, url: object, draft: Place | None = None) -> None:
         self._url = url_in(url, "a model's place")
         with naming(self._url):
-            self._place = draft or Place.of(self._url)
-            if not (details := _patiently(self._place, "looking for it", self._place.details)):
+            self._place = draft or Place.of(self._url, "until refused")
+            if not (details := self._place.details()):
                 raise FileNotFoundError
             if details["type"] == "directory":
                 raise ValueError("it is a folder, but a model is saved as one file")
             is_small = (details["size"] or 0) <= _MOST_FETCHED_BYTES
-            self._contents = memoryview(self._fetch()) if is_small else None
+            self._contents = memoryview(self._place.read(details["size"])) if is_small else None
             head = self._head(details["size"] if self._contents is None else len(self._contents))
             batches = [Batch(own["trees"], self._categories(Block(*own["categories"]))) for own in head["batches"]]
             classes = head["classes"] and array_from_json(head["classes"])
@@ -160,11 +147,8 @@ class Saved:
 
     def _read(self, start: int, length: int) -> Any:
         if self._contents is None:
-            return self._fetch(start=start, end=start + length)
+            return self._place.read_range(start, start + length)
         return self._contents[start : start + length]
-
-    def _fetch(self, **bounds: int) -> Any:
-        return _patiently(self._place, "reading it", lambda: self._place.system.cat_file(self._place.path, **bounds))
 
 
 def array_as_json(array: Array) -> dict[str, Any]:

@@ -4,11 +4,14 @@ from __future__ import annotations
 
 import logging
 import threading
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
+from contextlib import suppress
 from typing import Any, Callable
 
 from .._client import Client
 from .._errors import DidNotHappenError, Status
+from .._storage import LostError
 from . import storage
 from .board import Board, capacity_of, last_of_generation, patiently, persistently, quota_of, without_deadline
 from .pickling import Parts, digest_of
@@ -16,6 +19,10 @@ from .threads import map_on_threads
 
 _PART_BYTES = 2 << 20
 _PARTS_AT_ONCE = 8
+#: The first may have been damaged on its way.
+_MOST_READINGS = 2
+#: After so many in a row, a folder is left for the next sweep.
+_MOST_FAILED_DELETES = 3
 _SMALLEST_QUOTA_BYTES = 1 << 20
 _SMALLEST_CLUSTER_BYTES = 16 << 20
 
@@ -25,7 +32,7 @@ class Store:
 
     def __init__(self, board: Board, folder: str | None, driver: int, attempt: str = "") -> None:
         self.folder = folder
-        self._board = board
+        self._board, self._is_proven = board, bool(attempt)
         self._suffix = f"-{driver}{attempt and '-'}{attempt}"
         self._last_reader = last_of_generation(driver) if attempt else driver
 
@@ -48,7 +55,8 @@ class Store:
         persistently(self._board.data.set, name, [len(data), self.folder, self._last_reader])
         try:
             if self.folder:
-                storage.write(self.folder, name, data)
+                storage.write(self.folder, name, data, "full" if self._is_proven else "until refused")
+                self._is_proven = True
             else:
                 self._for_parts(name, len(data), lambda part, span: persistently(part.set, bytes(data[span])))
         except Exception as error:
@@ -63,15 +71,15 @@ class Store:
             found = patiently(part.get) or b""
             data[span][: len(found)] = found
 
-        if self.folder:
-            storage.read_into(data, self.folder, name)
-        else:
-            self._for_parts(name, size, fetch)
-        if digest_of(data) != digest:
-            raise OSError(
-                f"the run's data {name} is missing or damaged in the {'storage' if self.folder else 'cluster'}"
-            )
-        return data
+        for _ in range(_MOST_READINGS):
+            if self.folder:
+                with suppress(FileNotFoundError):
+                    (storage.place_of(self.folder) / name).read_into(data)
+            else:
+                self._for_parts(name, size, fetch)
+            if digest_of(data) == digest:
+                return data
+        raise LostError(f"the run's data {name} is missing or damaged in the {'storage' if self.folder else 'cluster'}")
 
     def delete(self, digest: str, size: int) -> None:
         _delete(self._board, digest + self._suffix, size, self.folder)
@@ -89,25 +97,24 @@ class Store:
 
 
 def clear_before(board: Board, driver: int) -> None:
-    """Deletes the data that neither this driver nor a later one can need."""
-    for name, (size, folder, last_reader) in _listed(board):
-        if last_reader < driver:
-            _delete(board, name, size, folder)
+    """Deletes the data that neither this driver nor a later one can need. What cannot be deleted stays listed."""
+    _delete_all(board, (entry for entry in _listed(board) if entry[1][2] < driver))
     for job, (last_reader, folder, maps) in patiently(board.leftovers.all).items():
         if last_reader < driver:
-            if folder:
-                delete_own(board.client, folder)
             for name in maps:
                 patiently(without_deadline(board.client).map(name).delete)
-            patiently(board.leftovers.remove, job)
+            if not folder or delete_own(board.client, folder):
+                patiently(board.leftovers.remove, job)
 
 
 def clear_results_but(board: Board, driver: int, kept_attempts: Container[str]) -> None:
     """Deletes the data of earlier drivers' other results, such as those whose workers died before they reported."""
-    for name, (size, folder, _) in _listed(board):
+
+    def is_unwanted(name: str) -> bool:
         _, writer, attempt = [*name.split("-"), "", ""][:3]
-        if attempt and attempt not in kept_attempts and int(writer) < driver:
-            _delete(board, name, size, folder)
+        return bool(attempt) and attempt not in kept_attempts and int(writer) < driver
+
+    _delete_all(board, (entry for entry in _listed(board) if is_unwanted(entry[0])))
 
 
 def _listed(board: Board) -> Iterator[tuple[str, Any]]:
@@ -117,24 +124,36 @@ def _listed(board: Board) -> Iterator[tuple[str, Any]]:
         after = list(entries)[-1]
 
 
-def delete_own(client: Client, folder: str, name: str | None = None) -> None:
-    """Deletes a folder or one of its files, unless it is another run's."""
+def delete_own(client: Client, folder: str, name: str | None = None) -> bool:
+    """Deletes a folder or one of its files, unless it is another run's. Says whether nothing is left to do."""
     if not storage.is_own(folder, client) or "/" in (name or ""):
-        return
+        return True
     try:
-        storage.delete_folder(folder) if name is None else storage.delete(folder, name)
+        if name is None:
+            storage.place_of(folder, "until refused").remove_folder()
+        else:  # Calls wait for this, and closing the run tries again.
+            (storage.place_of(folder, "hasty") / name).remove()
     except Exception as error:  # An earlier driver's storage may be out of reach for good.
         called = name or folder.rpartition("/")[2]
         logging.getLogger("muster").warning("The run's %s cannot be deleted: %r", called, error)
+        return False
+    return True
 
 
-def _delete(board: Board, name: str, size: int, folder: str | None) -> None:
-    if folder:
-        delete_own(board.client, folder, name)
-    else:
-        for start in range(0, size, _PART_BYTES):
-            patiently(board.part(name, start // _PART_BYTES).delete)
+def _delete_all(board: Board, entries: Iterable[tuple[str, Any]]) -> None:
+    failures = Counter[str]()
+    for name, (size, folder, _) in entries:
+        if failures[folder] < _MOST_FAILED_DELETES:
+            failures[folder] = 0 if _delete(board, name, size, folder) else failures[folder] + 1
+
+
+def _delete(board: Board, name: str, size: int, folder: str | None) -> bool:
+    if folder and not delete_own(board.client, folder, name):
+        return False
+    for start in range(0, 0 if folder else size, _PART_BYTES):
+        patiently(board.part(name, start // _PART_BYTES).delete)
     patiently(board.data.remove, name)
+    return True
 
 
 class _Input:

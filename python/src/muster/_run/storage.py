@@ -3,16 +3,11 @@
 from __future__ import annotations
 
 import hashlib
-import inspect
-import os
-from contextlib import suppress
-from functools import cache
-from typing import Any
 
 from .._client import Client
 from .._namespaces import Namespace
-
-_MOST_ATTEMPTS = 1000
+from .._storage import Place
+from .._storage.retries import Patience
 
 
 def mark_of(client: Client) -> str:
@@ -35,91 +30,17 @@ def require_own(folder: str, client: Client) -> None:
 
 def folder_in(url: str, client: Client) -> str:
     """Only a local path is rewritten, since fsspec's paths leave out the host, the options and the rest of a chain."""
-    import fsspec
-
-    files, path = fsspec.url_to_fs(url)
-    return f"{path if _is_local(files) else url}/muster-{mark_of(client)}"
+    place = Place.of(url, "until refused")
+    return f"{place.path if place.system.is_local else url}/muster-{mark_of(client)}"
 
 
-def write(folder: str, name: str, data: memoryview) -> None:
-    files, path = _locate(folder)
-    if not _has_buckets(files):
-        files.makedirs(path, exist_ok=True)
-    with files.open(f"{path}/{name}", "wb") as file:
-        file.write(data)
-    if _is_local(files):
-        for changed in (f"{path}/{name}", path, os.path.dirname(path)):
-            _sync(changed)
-
-
-def read(folder: str, name: str, start: int | None = None, end: int | None = None) -> bytes:
-    files, path = _locate(folder)
-    return bytes(files.cat_file(f"{path}/{name}", start=start, end=end, **_for_one_request(files.__class__)))
-
-
-def read_into(data: memoryview, folder: str, name: str) -> None:
-    files, path = _locate(folder)
-    with files.open(f"{path}/{name}", "rb") as file:
-        file.readinto(data)
-
-
-def copy(folder: str, other_folder: str, name: str) -> None:
-    """Within one storage, which may do it by itself."""
-    (files, path), (_, other_path) = _locate(folder), _locate(other_folder)
-    if not _has_buckets(files):
-        files.makedirs(other_path, exist_ok=True)
-    files.cp_file(f"{path}/{name}", f"{other_path}/{name}")
-
-
-def delete(folder: str, name: str) -> None:
-    files, path = _locate(folder)
-    with suppress(FileNotFoundError):  # The driver may be deleting the whole folder.
-        if _has_buckets(files) or files.exists(f"{path}/{name}"):
-            files.rm_file(f"{path}/{name}")
-
-
-def delete_folder(folder: str) -> None:
-    """A worker may still be deleting its own files there, and each that vanishes ends an attempt."""
-    for _ in range(_MOST_ATTEMPTS):
-        files, path = _locate(folder)
-        with suppress(FileNotFoundError):
-            if files.exists(path):
-                files.rm(path, recursive=True)
-            return
-
-
-def _locate(folder: str) -> tuple[Any, str]:
-    import fsspec
-
+def place_of(folder: str, patience: Patience = "full") -> Place:
     url, _, name = folder.rpartition("/")
-    files, path = fsspec.url_to_fs(url)
-    files.invalidate_cache()  # Other processes write there too.
-    return files, f"{path.rstrip('/')}/{name}" if path else name
+    return Place.of(url or "/", patience) / name
 
 
-@cache
-def _for_one_request(kind: type) -> dict[str, int]:
-    """Otherwise s3fs first asks for each file's size, to see whether to fetch it in pieces side by side."""
-    fetch = getattr(kind, "_cat_file", None)
-    return {"max_concurrency": 1} if fetch and "max_concurrency" in inspect.signature(fetch).parameters else {}
-
-
-def _has_buckets(files: Any) -> bool:
-    """Such a store needs no folders, and would make the bucket instead. Its driver splits that off each path."""
-    while "fs" in vars(files):  # A link of a chain.
-        files = files.fs
-    return hasattr(files, "split_path")
-
-
-def _is_local(files: Any) -> bool:
-    import fsspec
-
-    return type(files) is fsspec.get_filesystem_class("file")
-
-
-def _sync(path: str) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def write(folder: str, name: str, data: bytes | memoryview, patience: Patience = "full") -> None:
+    place = place_of(folder, patience)
+    (place / name).write(data)
+    place.sync()
+    place.parent.sync()

@@ -86,7 +86,7 @@ class Chores:
         if self._is_awaited(step, party):
             name = self._board.shelf.put(grown, apart=True)
             if not self._record(step, party, name):
-                self._board.shelf.delete(name)
+                self._board.shelf.free(name)
 
     def _is_awaited(self, step: Step, party: int) -> bool:
         """A worker may leave without waiting for a chore that has lost, so that must note nothing."""

@@ -64,4 +64,4 @@ def _finish(hands: Hands, shelf: SharedShelf, plan: Plan, tops: dict[int, Top]) 
         below = {node: subtree for own in fetched for node, subtree in own.items()}
         yield number, shelf.put(subtrees.grafted(top, below, plan.binning.rule.channels))
     names = [name for own in itertools.chain(*moved) for name in own.names]
-    map_on_threads("muster-forest", _REQUESTS_AT_ONCE, shelf.delete, names + grown)
+    map_on_threads("muster-forest", _REQUESTS_AT_ONCE, shelf.free, names + grown)

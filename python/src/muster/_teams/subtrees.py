@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import threading
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -12,7 +13,7 @@ from .._forest.binning import Binned
 from .._forest.loops import sweeps
 from .._forest.loops.codes import SLACK
 from .._forest.loops.layout import LEFT_CHILD, Array
-from .._forest.shelf import SharedShelf
+from .._forest.shelf import MOST_READINGS, LostError, SharedShelf
 from .._forest.table import Table, Tree
 from .._run.threads import map_on_threads
 from .link import Link
@@ -21,7 +22,7 @@ from .records import sorted_records
 from .tops import Outline, Root, Top
 
 _READS_AT_ONCE, _WRITES_AT_ONCE = 8, 3
-_ROWS, _BYTES = range(2)
+_ROWS, _BYTES, _DIGEST = range(3)
 
 
 class Moved(NamedTuple):
@@ -29,7 +30,7 @@ class Moved(NamedTuple):
 
     #: Of its pieces.
     names: list[str]
-    #: The rows and the bytes before each subtree's, and before the end.
+    #: The rows and the bytes before each subtree's, and before the end. Beside those, the digest of its bytes.
     firsts: Array
     is_coded: bool
 
@@ -79,7 +80,12 @@ def _sorted(plan: Plan, outline: Outline, share: Binned, is_coded: bool) -> tupl
     firsts = numpy.append(0, counts.cumsum())
     records = sorted_records(plan.binning, share, draws, subtrees, firsts)
     data, starts = plan.coder.encode(records, firsts) if is_coded else (records.ravel().data, firsts * records.shape[1])
-    return data, numpy.column_stack([firsts, starts])
+    return data, numpy.column_stack([firsts, starts, [*_digests_of(data, starts.tolist()), 0]])
+
+
+def _digests_of(data: memoryview, starts: list[int]) -> list[int]:
+    spans = (data[start:end] for start, end in zip(starts, starts[1:]))
+    return [int.from_bytes(hashlib.sha256(span).digest()[:8], "little", signed=True) for span in spans]
 
 
 def packs_of(tree: int, top: Top, by_share: Sequence[Moved], plan: Plan) -> list[Pack]:
@@ -105,11 +111,16 @@ def grow(place: Workplace, plan: Plan, pack: Pack) -> dict[int, Tree]:
     def read(share: int) -> list[Array]:
         starts = pack.firsts[share, :, _BYTES].tolist()
         first, end = starts[0], starts[-1] + SLACK * pack.are_coded[share]
-        data = b"".join(
-            place.shelf.read(name, max(0, first - before), min(piece_bytes, end - before))
-            for name, before in zip(pack.names[share], range(0, end if starts[-1] > first else 0, piece_bytes))
-        )
-        return [numpy.frombuffer(data or bytes(SLACK), numpy.uint8, end - first)[own - first :] for own in starts[:-1]]
+        pieces = list(zip(pack.names[share], range(0, end if starts[-1] > first else 0, piece_bytes)))
+        starts = [start - first for start in starts]
+        for _ in range(MOST_READINGS):
+            data = b"".join(
+                place.shelf.read(name, max(0, first - at), min(piece_bytes, end - at)) for name, at in pieces
+            )
+            is_whole = len(data) == end - first or not pieces
+            if is_whole and _digests_of(memoryview(data), starts) == pack.firsts[share, :-1, _DIGEST].tolist():
+                return [numpy.frombuffer(data or bytes(SLACK), numpy.uint8, end - first)[own:] for own in starts[:-1]]
+        raise LostError(f"one of the forest's files {pack.names[share]} is damaged")
 
     with place.link.in_use():
         fetched = map_on_threads("muster-forest", _READS_AT_ONCE, read, range(len(pack.names)))

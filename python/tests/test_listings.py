@@ -1,0 +1,158 @@
+"""Which files a folder or a glob stands for."""
+
+import ast
+import glob
+import os
+import random
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import fsspec
+import pytest
+from drawn_forests import nodes_of
+from fitted_models import classifier, regressor, sales
+
+import muster
+from muster._lake.listing import files_in
+from muster._storage import Place
+from muster.sklearn import load
+
+
+@pytest.fixture(params=["local", pytest.param("s3", marks=pytest.mark.slow)])
+def root(request, tmp_path):
+    return request.getfixturevalue("s3") if request.param == "s3" else f"file://{tmp_path}"
+
+
+def make(root, *names):
+    for name in names:
+        (Place.of(root) / name).write(b"a,label\n1,x\n")
+
+
+def listed(root, *forms):
+    return [file.url.removeprefix(f"{root}/") for file in files_in([f"{root}/{form}" for form in forms])]
+
+
+def test_only_one_module_imports_fsspec():
+    def imports_it(path):
+        nodes = [
+            node for node in ast.walk(ast.parse(path.read_text())) if isinstance(node, (ast.Import, ast.ImportFrom))
+        ]
+        return any(name in ast.unparse(node) for node in nodes for name in ("fsspec", "s3fs"))
+
+    assert [path.name for path in Path(muster.__file__).parent.rglob("*.py") if imports_it(path)] == ["systems.py"]
+
+
+def test_a_glob_names_what_pythons_does(root, tmp_path_factory):
+    chance, twin = random.Random(0), tmp_path_factory.mktemp("twin")
+    folders, files = ["a", "ab", "a-b", "day=1", "day=2"], ["0.csv", "1.csv", "a.pq"]
+    names = {"/".join([*chance.choices(folders, k=chance.randrange(4)), chance.choice(files)]) for _ in range(60)}
+    make(root, *names), make(str(twin), *names)
+    for _ in range(80):
+        parts = chance.choices(["*", "**", "a*", "a", "day=?", "day=[!1]", "*.csv", "[01].*"], k=chance.randint(1, 3))
+        matches = map(Path, glob.glob(os.path.join(twin, *parts), recursive=True))
+        below = (own for match in matches for own in (match, *(match.rglob("*") if match.is_dir() else ())))
+        if expected := sorted({str(own.relative_to(twin)) for own in below if own.is_file()}):
+            if parts[-1] != "**" or len(parts) == 1:  # Some Pythons take a file for the folder before that.
+                assert listed(root, "/".join(parts)) == expected, parts
+        else:
+            with pytest.raises(FileNotFoundError):
+                listed(root, "/".join(parts))
+
+
+def test_a_folder_with_brackets_may_hold_a_glob(root):
+    make(root, "job[3]/day=1/0.csv", "job3/day=1/0.csv")
+    assert listed(root, "job[3]/day=*") == listed(root, "job[3]") == ["job[3]/day=1/0.csv"]
+
+
+@pytest.mark.parametrize("form", ["", "day=*/*.csv", "**/*.csv", "*/0.csv"])
+def test_a_linked_partition_is_read_and_a_dangling_link_is_named(tmp_path, form):
+    make(root := f"file://{tmp_path}/sales", "day=1/0.csv", "../elsewhere/0.csv")
+    (tmp_path / "sales/day=2").symlink_to(tmp_path / "elsewhere")
+    assert listed(root, form) == ["day=1/0.csv", "day=2/0.csv"]
+    (tmp_path / "sales/day=3").symlink_to(tmp_path / "gone")
+    with pytest.raises(OSError, match="day=3 is a link to something that does not exist"):
+        listed(root, form)
+
+
+def test_links_in_a_circle_are_an_error(tmp_path):
+    for name in "ab":
+        (tmp_path / name).symlink_to(tmp_path)
+    with pytest.raises(OSError, match="symbolic links"):
+        files_in(tmp_path)
+
+
+def test_an_empty_object_does_not_hide_the_folder_of_its_name(monkeypatch):
+    """SeaweedFS cannot have both, as Amazon's S3 can."""
+    from test_run_settings import Buckets
+
+    fsspec.register_implementation("buckets", Buckets, clobber=True)
+    make(root := "buckets://marked/sales", "day=1/0.csv", "day=2/0.csv")
+    info = Buckets.info
+    marker = {"name": "/marked/sales/day=2", "type": "file", "size": 0}
+    monkeypatch.setattr(Buckets, "info", lambda own, path: marker if path == marker["name"] else info(own, path))
+    assert listed(root, "day=1", "day=2") == ["day=1/0.csv", "day=2/0.csv"]
+
+
+TABLES = {
+    "Delta Lake": ["day=1/hour=1/0.csv", "_delta_log/0.json"],
+    "Hudi": ["day=1/hour=1/0.csv", ".hoodie/hoodie.properties"],
+    "a Spark stream": ["day=1/hour=1/0.csv", "_spark_metadata/0"],
+    "Iceberg": ["data/day=1/hour=1/0.csv", "metadata/2-c7e2.metadata.json"],
+}
+
+
+@pytest.mark.parametrize("kind", TABLES)
+def test_no_part_of_a_table_with_a_log_is_read_but_by_its_files_names(root, kind):
+    make(root, *(f"table/{name}" for name in TABLES[kind]), "plain/day=1/0.csv", "plain/data/0.csv")
+    names = f"table/{TABLES[kind][0]}".split("/")
+    for depth in range(len(names)):
+        for rest in "", "*", "**/*.csv", "*/" * (len(names) - depth - 1) + "0.cs?":
+            with pytest.raises(ValueError, match=f"a table of {kind}, which keeps outdated files"):
+                listed(root, "/".join([*names[:depth], rest]))
+    assert listed(root, "/".join(names)) == ["/".join(names)]
+    assert len(listed(root, "plain/day=1", "*/data/0.csv")) == 2
+
+
+def test_a_partition_of_hudi_is_known_by_its_own_marker(root):
+    make(root, "table/2027/01/0.csv", "table/2027/01/.hoodie_partition_metadata")
+    with pytest.raises(ValueError, match="Hudi"):
+        listed(root, "table/2027/0*")
+
+
+def test_a_web_servers_failure_is_not_taken_for_a_missing_folder(tmp_path):
+    failures, seen = 2, []
+
+    class Shaky(SimpleHTTPRequestHandler):
+        def send_head(self):
+            seen.append(self.path)
+            return self.send_error(500) if seen.count(self.path) <= failures else super().send_head()
+
+    make(str(tmp_path), "day-1/0.csv", "day-2/0.csv")
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(Shaky, directory=tmp_path)) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            root = f"http://127.0.0.1:{server.server_port}"
+            assert listed(root, "day-1/0.csv") == ["day-1/0.csv"]
+            assert listed(root, "day-*/*.csv") == ["day-1/0.csv", "day-2/0.csv"]
+            assert Place.of(f"{root}/day-2/0.csv").read_range(2, 7) == b"label"
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])
+def test_a_cached_url_loads_the_present_model(tmp_path, cache):
+    for model in classifier(), regressor():
+        model.save(tmp_path / "model")
+        assert nodes_of(load(f"{cache}::file://{tmp_path}/model")) == nodes_of(model)
+
+
+@pytest.mark.parametrize("source", ["table/*", "table/**/*", "t*"])
+def test_predictions_may_not_lie_where_a_glob_would_read_them(tmp_path, source):
+    (tmp_path / "table").mkdir()
+    sales(10).to_parquet(tmp_path / "table/0.parquet")
+    with pytest.raises(ValueError, match="lies inside the source"):
+        regressor().predict_to(tmp_path / source, tmp_path / "table/scores")
+    assert regressor().predict_to(tmp_path / source, tmp_path / "table/_scores") == 10
+    assert regressor().predict_to(tmp_path / "table/*.parquet", tmp_path / "table/scores") == 10
