@@ -14,14 +14,14 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 
-from muster.sklearn import RandomForestRegressor, load
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor, load
 
 ROWS = 480
 DAYS = pandas.to_datetime(["2027-01-01", "2027-01-02", "2027-03-01", "2027-03-02"])
 #: In each, no two values stand for the same, so every reader leaves them apart.
 CATEGORIES = {
     "words": ["oak", "Oak", "é,é", 'the "best"', "two\nlines", "5' 3\"", "back\\slash"],
-    "padded": [" oak", "elm\xa0", "\u3000ash\t", "fir\u200b"],
+    "padded": [" oak", "elm\xa0", "\u3000ash\t", "fir\u200b", "cafe\u0301"],
     "zeros": ["007", "02134", "10", "0"],
     "digits and a word": ["007", "1.50", "+44", "1e3", ".5", "TRUE", "other"],
     "fractions as text": ["1.50", "+2.25", "1e3", ".5"],
@@ -205,6 +205,13 @@ def test_typed_cells_that_count_as_one_value_give_a_warning(tmp_path, values, wo
             forest().fit(*arguments)
 
 
+@pytest.mark.parametrize("spellings", [("caf\xe9", "cafe\u0301"), ("cafe\u0301", "caf\xe9")])
+def test_an_accent_may_be_written_apart_from_its_letter(spellings):
+    old, new = (pandas.DataFrame({"code": [own, "tea", "mate"] * 40}) for own in spellings)
+    model = forest().fit(old, [0, 9, 1] * 40)
+    assert model.predict(new).tolist() == model.to_sklearn().predict(new).tolist() == [0, 9, 1] * 40
+
+
 @pytest.mark.parametrize("writer", ["pandas's CSV", "two Parquet files"])
 def test_every_path_warns_once_of_many_unseen_values(tmp_path, writer):
     table = table_of("words", "no gap", 0)
@@ -240,6 +247,12 @@ def test_dictionaries_may_together_have_more_values_than_their_indexes_can_count
     assert forest().fit(X, y).predict(X).tolist() == y.tolist()
 
 
+def test_a_dictionary_may_have_a_gap_among_its_values():
+    chunks = [pyarrow.array(own * 20).dictionary_encode(null_encoding="encode") for own in (["a", None], [None, "b"])]
+    X, y = pyarrow.table({"code": pyarrow.chunked_array(chunks)}), [0, 9] * 20 + [9, 1] * 20
+    assert forest().fit(X, y).predict(X).tolist() == y
+
+
 def test_a_frame_with_no_rows_is_refused():
     X = pandas.DataFrame({"code": ["a", "b"]})
     with pytest.raises(ValueError, match="no rows"):
@@ -264,8 +277,9 @@ def test_a_spreadsheets_empty_rows_at_the_end_get_no_predictions(tmp_path, paddi
     assert written(model, tmp_path / "rows", tmp_path, keep=["id"])["id"].to_pylist() == [7, None, 8]
 
 
-def test_a_backslash_before_a_closing_quote_is_no_escape(tmp_path):
-    table = pandas.DataFrame({"path": ["C:\\a,\\", "\\\\b,", 'c\\"'], "x": range(3)})
+@pytest.mark.parametrize("cells", [["C:\\a,\\", "\\\\b,", 'c\\"'], [" a", 'b, "c"', "d "]])
+def test_a_kept_cell_keeps_its_backslashes_and_spaces(tmp_path, cells):
+    table = pandas.DataFrame({"x": range(3), "path": cells})
     table.to_csv(tmp_path / "rows", index=False)
     out = written(forest().fit(table[["x"]], table.x), tmp_path / "rows", tmp_path, keep=["path"])
     assert out["path"].to_pylist() == table.path.tolist()
@@ -279,6 +293,15 @@ def test_sparks_timestamps_are_kept_as_they_are(tmp_path, times):
     pyarrow.parquet.write_table(table, tmp_path / "rows", use_deprecated_int96_timestamps=True, store_schema=False)
     out = written(forest().fit(table.select(["x"]), [0, 1]), tmp_path / "rows", tmp_path, keep=["at"])
     assert out["at"].combine_chunks().equals(times)
+
+
+def test_a_footer_that_counts_no_rows_hides_none(tmp_path):
+    table = pandas.DataFrame({"x": range(50)})
+    count, row_groups = b"\x16\x64", b"\x19\x1c"  # In Thrift's compact form.
+    assert (content := table.to_parquet()).count(count + row_groups) == 1
+    (tmp_path / "rows").write_bytes(content.replace(count + row_groups, b"\x16\0" + row_groups))
+    assert pyarrow.parquet.read_metadata(tmp_path / "rows").num_rows == 0
+    assert forest().fit(table, table.x).predict_to(tmp_path / "rows", tmp_path / "out") == 50
 
 
 def test_a_kept_partition_has_the_same_type_every_night(tmp_path):
@@ -347,6 +370,12 @@ def test_amounts_in_another_notation_are_refused(tmp_path, notation):
 )
 def test_sizes_and_codes_are_no_amounts(tmp_path, spell):
     assert outcome_of([spell(row % 300) for row in range(900)], 1, tmp_path)[0] == "category"
+
+
+def test_a_label_in_a_csv_file_finds_a_class_that_has_spaces(tmp_path):
+    table = pandas.DataFrame({"x": [0, 1], "y": ["ash ", " oak"]})
+    table.to_csv(tmp_path / "rows", index=False)
+    assert RandomForestClassifier(1, bootstrap=False).fit(table[["x"]], table.y).score(tmp_path / "rows", "y") == 1
 
 
 def test_a_warm_start_knows_its_category_in_a_file_of_digits(tmp_path):

@@ -32,7 +32,8 @@ def spelt(column: Any, arrow: Any) -> Any:
     kind = None if arrow is None else getattr(arrow.type, "value_type", arrow.type)
     if kind is not None and (is_text(kind) or pyarrow.types.is_integer(kind)):
         return arrow
-    if isinstance(column, pyarrow.ChunkedArray):
+    if isinstance(column, (pyarrow.Array, pyarrow.ChunkedArray)):
+        column = arrow
         if getattr(kind, "extension_name", "").startswith("pandas.") and pyarrow.types.is_dictionary(column.type):
             whole = column.combine_chunks()
             values = numpy.asarray(pyarrow.chunked_array([whole.dictionary]).to_pandas(), object)

@@ -69,15 +69,17 @@ class _Counted(NamedTuple):
     """What the census found in some pieces."""
 
     found: list[Found]
-    #: By feature. Pieces with no rows give none.
+    #: By column. Pieces with no rows give none.
     evidence: dict[str, Evidence]
     #: Of the first feature that could not be read as numbers. That is an error unless it turns out to be a category.
     failure: str
 
     @staticmethod
     def together(parts: Sequence[_Counted]) -> _Counted:
-        filled = [part.evidence for part in parts if part.evidence]
-        evidence = {name: Evidence.together(own[name] for own in filled) for name in (filled[0] if filled else ())}
+        evidence: dict[str, Evidence] = {}
+        for own in filter(None, (part.evidence for part in parts)):
+            if own != evidence:  # Pieces of plain numbers all show the same.
+                evidence = {name: Evidence.together([evidence[name], own[name]]) for name in evidence} or own
         failure = next((part.failure for part in parts if part.failure), "")
         return _Counted([each for part in parts for each in part.found], evidence, failure)
 
@@ -259,7 +261,7 @@ def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> _Counted:
         except NoNumberError as error:
             found, failure = [], str(error)
             texts.update({name: cells.texts(name) for name in table.numeric if cells.is_undeclared(name)})
-        return _Counted(found, evidence_in(cells, table.features, texts), failure)
+        return _Counted(found, evidence_in(cells, texts), failure)
 
     return _Counted.together(_side_by_side(desk, pieces, count, pieces))
 

@@ -197,7 +197,7 @@ def _evidence_in(table: Table, looks: list[_Look], choice: Choice) -> dict[str, 
             written[name].append(cells)
     for name, parts in written.items():
         if all(are_plain_numbers(cells.arrow[name]) for cells in parts):
-            found[name] += (Evidence.of_numbers(cells, name) for cells in parts)
+            found[name] += (Evidence.of_column(cells.arrow.field(name), cells.arrow[name]) for cells in parts)
         else:
             found[name] += (Evidence.of_texts(cells, name, *cells.texts(name)) for cells in parts)
     return {name: Evidence.together(parts) for name, parts in found.items()}

@@ -18,8 +18,8 @@ _kinds = pyarrow.types
 #: Of what `kind_of` gives.
 USABLE_KINDS = "number", "text", "null"
 #: These need no `pyarrow.compute`, which takes a worker 0.1 s to import.
-_DTYPES: dict[str, Any] = {
-    str(pyarrow.from_numpy_dtype(dtype)): dtype
+_DTYPES: dict[int, Any] = {
+    pyarrow.from_numpy_dtype(dtype).id: dtype
     for dtype in [bool, "f2", "f4", "f8", *(kind + size for kind in "iu" for size in "1248")]
 }
 
@@ -29,9 +29,7 @@ def is_text(kind: Any) -> bool:
 
 
 def _is_number(kind: Any) -> bool:
-    return any(
-        is_kind(kind) for is_kind in (_kinds.is_boolean, _kinds.is_integer, _kinds.is_floating, _kinds.is_decimal)
-    )
+    return kind.id in _DTYPES or bool(_kinds.is_decimal(kind))
 
 
 def _is_extension(field: Any) -> bool:
@@ -43,9 +41,9 @@ def kind_of(field: Any) -> str:
     """Is "number" or "text", or else the name of its type."""
     if _is_extension(field):
         return "an extension's type"
-    if _kinds.is_dictionary(field.type) or is_text(field.type):
-        return "text"
-    return "number" if _is_number(field.type) else str(field.type)
+    if _is_number(kind := field.type):
+        return "number"
+    return "text" if _kinds.is_dictionary(kind) or is_text(kind) else str(kind)
 
 
 def _widened(column: Any) -> Any:
@@ -76,39 +74,41 @@ class Cells(NamedTuple):
     def numbers(self, names: Sequence[str], skipped: Collection[str] = ()) -> Array:
         """A row for each row, laid out by columns. A gap is NaN, and a skipped column has zeros."""
         columns = numpy.zeros((len(names), self.row_count), numpy.float32)
-        for name, column in zip(names, columns):
-            if name not in skipped:
-                self.fill(column, name)
-        return columns.T
-
-    def fill(self, column: Array, name: str) -> None:
         with numpy.errstate(over="ignore"):
-            column[:] = self.exact_numbers(name)
-        if (is_bad := numpy.isinf(column)).any():  # In text, 12e345 may be a code.
-            kind = NoNumberError if is_text(self._decoded(name).type) else ValueError
-            self._refuse(name, f"is infinite or too large in row {self.rows_before + is_bad.argmax() + 1}", kind)
+            for name, column in zip(names, columns):
+                if name not in skipped:
+                    column[:] = self.exact_numbers(name)
+        if (is_bad := numpy.isinf(columns)).any():
+            place, row = divmod(int(is_bad.argmax()), self.row_count)
+            raise self._misfit(names[place], f"is infinite or too large in row {self.rows_before + row + 1}")
+        return columns.T
 
     def exact_numbers(self, name: str) -> Array:
         column = self._decoded(name)
-        self._require_usable(name, self.arrow.field(name).with_type(column.type), "numbers")
-        if (dtype := _DTYPES.get(str(column.type))) and (numpy.dtype(dtype).kind == "f" or not column.null_count):
+        if (field := self.arrow.field(name)).metadata:
+            self._require_usable(name, field, "numbers")
+        if (dtype := _DTYPES.get(column.type.id)) and (numpy.dtype(dtype).kind == "f" or not column.null_count):
             return as_array(column, dtype, numpy.nan)
-        if not (is_text(column.type) or _kinds.is_decimal(column.type)):  # Arrow's own cast of decimals is inexact.
+        self._require_usable(name, pyarrow.field(name, column.type), "numbers")
+        # Arrow's own cast of a decimal may be off in the last bit, which only a target or a weight keeps.
+        if not (is_text(column.type) or (_kinds.is_decimal(column.type) and name in (self.label, self.weight))):
             return as_array(column.cast(pyarrow.float64(), safe=False), numpy.float64, numpy.nan)
         numbers, is_bad = numbers_in(self._as_text(column, name))
         if is_bad.any():
             raise self.no_number(name, is_bad)
         return numbers
 
-    def no_number(self, name: str, is_bad: Array) -> NoNumberError:
+    def no_number(self, name: str, is_bad: Array) -> ValueError:
         row = int(is_bad.argmax())
         found = f"row {self.rows_before + row + 1} has {self.arrow[name][row].as_py()[:80]!r}{self._remedy(name)}"
-        return NoNumberError(f"{self.url}: column {name!r} must hold numbers such as -1234.5, but {found}")
+        return self._misfit(name, f"must hold numbers such as -1234.5, but {found}")
 
     def texts(self, name: str) -> tuple[Any, Array]:
         """A category's cells as they are spelt, and which each row has, or -1 for none. One may have no row."""
         column = self.arrow[name]
         self._require_usable(name, self.arrow.field(name), "text")
+        if _kinds.is_dictionary(column.type) and any(chunk.dictionary.null_count for chunk in column.chunks):
+            column = self._decoded(name)  # Arrow cannot join such dictionaries.
         if not _kinds.is_dictionary(column.type):
             is_spelt_by_arrow = self._is_spelt_by_arrow(column.type)
             column = (self._as_text(column, name) if is_spelt_by_arrow else _widened(column)).dictionary_encode()
@@ -146,7 +146,7 @@ class Cells(NamedTuple):
             self._refuse_any(as_array(column.is_null(nan_is_null=True), bool), name, "is missing")
         if _is_extension(self.arrow.field(name)) or _kinds.is_time(column.type):
             self._refuse(name, "must hold numbers, text, dates, timestamps or durations: save it as text")
-        dtype = _DTYPES.get(str(column.type))
+        dtype = _DTYPES.get(column.type.id)
         if dtype is None and not _kinds.is_temporal(column.type):
             return self._spelt_labels(column)
         values = as_array(column, dtype) if dtype else column.to_numpy()
@@ -169,10 +169,7 @@ class Cells(NamedTuple):
         return Labels(texts, first_rows.tolist(), None if is_undeclared else dtype), which
 
     def _whole_column(self, name: str) -> Array:
-        try:
-            numbers = self.exact_numbers(name).astype(numpy.float64)
-        except NoNumberError as error:  # A target or a weight can be nothing else.
-            raise ValueError(error) from None
+        numbers = self.exact_numbers(name).astype(numpy.float64)
         self._refuse_any(numpy.isinf(numbers), name, "is infinite or too large")
         self._refuse_any(numpy.isnan(numbers), name, "is missing")
         return numbers
@@ -204,13 +201,19 @@ class Cells(NamedTuple):
         if (kind := kind_of(field)) not in USABLE_KINDS:
             self._refuse(name, f"must hold {wanted}, but holds {kind}{self._remedy(name)}")
 
+    def _is_settled(self, name: str) -> bool:
+        return self.is_settled or name in (self.label, self.weight)
+
+    def _misfit(self, name: str, what: str) -> ValueError:
+        may_be_category = not self._is_settled(name) and is_text(self._decoded(name).type)  # Even 12e345 may be a code.
+        return (NoNumberError if may_be_category else ValueError)(f"{self.url}: column {name!r} {what}")
+
     def _remedy(self, name: str) -> str:
-        is_needed = self.is_settled or name in (self.label, self.weight)
-        return "" if is_needed else f": mend it, or leave it out with exclude={[name]}"
+        return "" if self._is_settled(name) else f": mend it, or leave it out with exclude={[name]}"
 
     def _refuse_any(self, is_bad: Array, name: str, what: str) -> None:
         if is_bad.any():
             self._refuse(name, f"{what} in row {self.rows_before + is_bad.argmax() + 1}")
 
-    def _refuse(self, name: str, what: str, kind: type[ValueError] = ValueError) -> NoReturn:
-        raise kind(f"{self.url}: column {name!r} {what}") from None
+    def _refuse(self, name: str, what: str) -> NoReturn:
+        raise ValueError(f"{self.url}: column {name!r} {what}") from None

@@ -32,7 +32,7 @@ class CsvFile:
         """The header, and with it the separator, is found by the name of the column `landmark`."""
         self.is_whole = is_whole
         if data.startswith((b"\xff\xfe", b"\xfe\xff")) or b"\0" in data[:100]:
-            raise ValueError("it is neither Parquet nor CSV in UTF-8")
+            raise ValueError("it is neither Parquet nor CSV in UTF-8, since it is in UTF-16 or has a NUL byte")
         data = data.replace(b"\xef\xbb\xbf", b"")  # Files that were joined have a byte-order mark each.
         self._separator, self.names, end = _header_in(data, landmark)
         self._lines_before = len(_LINE.findall(data, 0, end))
@@ -88,11 +88,14 @@ class CsvFile:
         return self._table
 
     def _parsed(self, cells_needed: int) -> Any:
-        body = self._body.rstrip(b" \r\n")
+        body = self._body
         if self._has_empty_lines_for_gaps:
-            body = re.sub(rb"(?:\r\n?|\n)\Z", b"", self._body.replace(b"\r\r\n", b"\r\n"))
-        has_padded_quotes = b' "' in body and re.search(rb'(?:^|[\r\n%b]) +"' % self._separator.encode(), body)
-        if not has_padded_quotes:
+            body = re.sub(rb"(?:\r\n?|\n)\Z", b"", body.replace(b"\r\r\n", b"\r\n"))
+        else:  # Without the lines of spaces at the end. The last cell keeps its own.
+            end = len(body.rstrip(b" \r\n"))
+            body = body[: len(body) - len(body[end:].lstrip(b" "))]
+        padded = re.compile(rb'(?:^|[\r\n%b]) +"' % re.escape(self._separator.encode()))
+        if not (b' "' in body and padded.search(body) and padded.search(_quoted(self._separator).sub(b"", body))):
             with suppress(pyarrow.ArrowInvalid):
                 return self._as_bytes(body)
         try:
@@ -193,15 +196,17 @@ def whole_rows_of(start: bytes) -> bytes:
     return b"".join(lines[: ROWS_SEARCHED_FOR_HEADER + ends[-1] + 1] if len(ends) else lines)
 
 
+def _quoted(separator: str, inside: bytes = rb'[^"]*(?:""[^"]*)*') -> re.Pattern[bytes]:
+    """It matches a whole cell in quotes."""
+    other = rb"[^\r\n%b]" % separator.encode()
+    return re.compile(rb'(?<!%b)"(%b)"(?!%b)' % (other, inside, other), re.DOTALL)
+
+
 def _with_quotes_doubled(body: bytes, separator: str) -> bytes:
     r"""Spark writes a quote inside a cell as \". A file is read so if that leaves fewer quotes out of place."""
     if b'\\"' not in body:
         return body
-    other = rb"[^\r\n%b]" % separator.encode()
-    usual, escaped = (
-        re.compile(rb'(?<!%b)"(%b)"(?!%b)' % (other, inside, other), re.DOTALL)
-        for inside in (rb'[^"]*(?:""[^"]*)*', rb'[^"\\]*(?:\\.[^"\\]*)*')
-    )
+    usual, escaped = _quoted(separator), _quoted(separator, rb'[^"\\]*(?:\\.[^"\\]*)*')
     if escaped.sub(b"", body).count(b'"') >= usual.sub(b"", body).count(b'"'):
         return body
 

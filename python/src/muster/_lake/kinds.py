@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Iterable
+from functools import cache
 from typing import Any, NamedTuple
 
 import pyarrow
@@ -14,7 +15,7 @@ from .choice import Choice
 from .errors import naming
 from .spellings import merged_in
 from .table import Table
-from .written import OF_A_FOLDER, Written
+from .written import OF_A_FOLDER, UNDECLARED, Written
 
 #: What a piece's column may be. All but the last have values.
 _CODES, _TEXT, _FLOATS, _NUMBERS, _WRITTEN, _NO_TEXT = "codes", "text", "floats", "numbers", "written", "empty text"
@@ -33,25 +34,26 @@ class Evidence(NamedTuple):
 
     @staticmethod
     def of_type(field: Any, has_values: bool) -> Evidence:
+        kind = field.type
+        if pyarrow.types.is_floating(kind):
+            return _of_types(*[_FLOATS] * has_values)
         if kind_of(field) == "text":
-            is_coded = pyarrow.types.is_dictionary(field.type) and not is_text(field.type.value_type)
-            return Evidence(frozenset([_NO_TEXT if not has_values else _CODES if is_coded else _TEXT]))
-        has_values = has_values and not pyarrow.types.is_null(field.type)
-        return Evidence(frozenset([_FLOATS if pyarrow.types.is_floating(field.type) else _NUMBERS] * has_values))
+            is_coded = pyarrow.types.is_dictionary(kind) and not is_text(kind.value_type)
+            return _of_types(_NO_TEXT if not has_values else _CODES if is_coded else _TEXT)
+        return _of_types(*[_NUMBERS] * (has_values and not pyarrow.types.is_null(kind)))
 
     @staticmethod
-    def of_numbers(cells: Cells, name: str) -> Evidence:
-        """Of cells that have been read as numbers."""
-        field, column = cells.arrow.field(name), cells.arrow[name]
+    def of_column(field: Any, column: Any) -> Evidence:
+        """It leaves the cells unread."""
         has_values = column.null_count < len(column)
-        if cells.is_undeclared(name):
-            return Evidence(frozenset([_WRITTEN] * has_values))
+        if (metadata := field.metadata) and metadata in (UNDECLARED, OF_A_FOLDER):
+            return _of_types(*[_WRITTEN] * has_values)
         return Evidence.of_type(field, has_values)
 
     @staticmethod
     def of_texts(cells: Cells, name: str, values: Any, which: Array) -> Evidence:
         """Given what `cells.texts` gives."""
-        own = Evidence.of_numbers(cells, name)
+        own = Evidence.of_column(cells.arrow.field(name), cells.arrow[name])
         if not cells.is_undeclared(name):
             return own._replace(merged=merged_in(values, which))
         written, is_no_number = Written.of(values)
@@ -62,8 +64,8 @@ class Evidence(NamedTuple):
 
     @staticmethod
     def together(parts: Iterable[Evidence]) -> Evidence:
-        whole = Evidence()
-        for types, written, misfit, merged in dict.fromkeys(parts):
+        whole, *others = dict.fromkeys(parts) or [Evidence()]
+        for types, written, misfit, merged in others:
             whole = Evidence(
                 whole.types | types, whole.written.merged(written), whole.misfit or misfit, whole.merged or merged
             )
@@ -96,12 +98,16 @@ class Evidence(NamedTuple):
         return self.types.isdisjoint([_CODES, _TEXT])
 
 
-def evidence_in(cells: Cells, features: Iterable[str], texts: dict[str, tuple[Any, Array]]) -> dict[str, Evidence]:
-    """Those that have no `texts` have been read as numbers."""
-    return {
-        name: Evidence.of_texts(cells, name, *texts[name]) if name in texts else Evidence.of_numbers(cells, name)
-        for name in features
-    }
+@cache
+def _of_types(*types: str) -> Evidence:
+    """A wide table's columns share these, also in a pickle."""
+    return Evidence(frozenset(types))
+
+
+def evidence_in(cells: Cells, texts: dict[str, tuple[Any, Array]]) -> dict[str, Evidence]:
+    """By column. Those that have no `texts` have been read as numbers."""
+    found = dict(zip(cells.arrow.column_names, map(Evidence.of_column, cells.arrow.schema, cells.arrow.columns)))
+    return found | {name: Evidence.of_texts(cells, name, *own) for name, own in texts.items()}
 
 
 def with_categories(table: Table, evidence: dict[str, Evidence]) -> Table:

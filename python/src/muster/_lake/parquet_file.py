@@ -32,8 +32,10 @@ class ParquetFile:
     def _coded_columns(self) -> dict[str, Any]:
         """The types of the dictionaries' values, as in pandas's categories. PyArrow restores only those of text."""
         saved = (self._metadata.metadata or {}).get(b"ARROW:schema")
-        fields = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(saved))) if saved else ()
-        kinds = {field.name: field.type.value_type for field in fields if pyarrow.types.is_dictionary(field.type)}
+        schema = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(saved))) if saved else pyarrow.schema([])
+        kinds = {
+            name: own.value_type for name, own in zip(schema.names, schema.types) if pyarrow.types.is_dictionary(own)
+        }
         is_plain = pyarrow.types.is_primitive, pyarrow.types.is_decimal
         return {
             name: kind
@@ -73,12 +75,13 @@ class ParquetFile:
                 numbers.append(number)
         if not numbers:  # An older PyArrow refuses to read none.
             return pyarrow.Table.from_batches([], self.schema).select(list(names)), rows_before
-        flat = {metadata.schema.column(k).path: k for k in range(metadata.num_columns)}
+        columns = list(map(metadata.schema.column, range(metadata.num_columns)))
+        flat = {column.path: place for place, column in enumerate(columns)}
         if self._fetch:
             self._fetch(_range_of(group.column(flat[name])) for group in groups for name in names if name in flat)
         table = self._row_groups(numbers, names, [name for name in texts if name in flat], "us")
         for place, name in enumerate(names):
-            if name in flat and metadata.schema.column(flat[name]).physical_type == "INT96":
+            if name in flat and columns[flat[name]].physical_type == "INT96":
                 table = table.set_column(
                     place, name, _finer(table[name], self._row_groups(numbers, [name], [], "ns")[name])
                 )

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import unicodedata
+from functools import partial
 from typing import Any
 
 import numpy
@@ -17,13 +19,19 @@ WORDS_FOR_GAPS = (
     *("NA", "N/A", "n/a", "NULL", "null", "None", "NaN", "nan", "-NaN", "-nan", "<NA>", "NaT"),
     *("#N/A N/A", "1.#IND", "-1.#IND", "1.#QNAN", "-1.#QNAN"),
 )
+#: A Mac may write an accent apart from its letter.
+composed = partial(unicodedata.normalize, "NFC")
 
 
 def tidied(values: Any, which: Array) -> tuple[Any, Array]:
-    """The values without their padding, and which each row has, or -1 for a gap."""
+    """The values without their padding and with their accents composed, and which each row has, or -1 for a gap."""
     from pyarrow import compute
 
     values = compute.utf8_trim(values, PADDING)
+    # Arrow's own normalization composes nothing.
+    foreign = values.filter(compute.invert(compute.string_is_ascii(values))).to_pylist()
+    if list(map(composed, foreign)) != foreign:
+        values = as_texts(list(map(composed, values.to_pylist())))
     is_gap = as_array(compute.is_in(values, as_texts(GAPS)), bool)
     return values, numpy.where(numpy.append(is_gap, True)[which], -1, which) if is_gap.any() else which
 

@@ -45,7 +45,15 @@ class Written(NamedTuple):
 
     @staticmethod
     def of(cells: Any) -> tuple[Written, Array]:
-        """Also says which of the cells are neither plain numbers nor gaps."""
+        """Also says which of the cells are neither plain numbers nor gaps, or at least the first of those."""
+        if len(cells) > _MOST_NUMBERS:
+            head, is_text = Written._of_all(cells[:_MOST_NUMBERS])
+            if len(head.words) > _MOST_MISTAKES and head.has_other_words:  # No further cell can change anything.
+                return head, numpy.pad(is_text, (0, len(cells) - len(is_text)))
+        return Written._of_all(cells)
+
+    @staticmethod
+    def _of_all(cells: Any) -> tuple[Written, Array]:
         from pyarrow import compute
 
         def matching(pattern: str, among: Array) -> Array:

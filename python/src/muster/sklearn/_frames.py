@@ -31,6 +31,7 @@ from .._lake.table import listed
 
 #: How `str` spells an object that is a gap.
 GAPS_AS_SPELT = "None", "nan", "NaN", "<NA>", "NaT"
+_PLAIN_IN_POLARS = {"Float32", "Float64", *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64))}
 
 
 class Features(NamedTuple):
@@ -110,28 +111,31 @@ def _cells_of(name: str, column: Any, is_settled: bool = True) -> Cells:
 
 
 def _plain_numbers(X: Any) -> set[str]:
-    """The columns of pandas that are NumPy's arrays of numbers. Those are converted all at once, which is faster."""
-    dtypes = zip(X.columns, X.dtypes) if _is_pandas(X) else ()
-    return {name for name, dtype in dtypes if isinstance(dtype, numpy.dtype) and dtype.kind in "biuf"}
+    """The columns of bare numbers in pandas or polars, which convert those all at once. That is much faster."""
+    if _is_pandas(X):
+        return {name for name, own in zip(X.columns, X.dtypes) if isinstance(own, numpy.dtype) and own.kind in "biuf"}
+    dtypes = zip(X.columns, X.dtypes) if hasattr(X, "dtypes") and hasattr(X, "to_arrow") else ()
+    return {name for name, own in dtypes if type(own).__name__ in _PLAIN_IN_POLARS}
 
 
 def _numbers_in(X: Any, features: Sequence[str], categories: set[int]) -> Array:
     plain_names, numeric = _plain_numbers(X), [k for k in range(len(features)) if k not in categories]
     together = [feature for feature in numeric if features[feature] in plain_names]
-    with numpy.errstate(over="ignore"):
-        numbers: Any = X[[features[k] for k in together]].to_numpy(numpy.float32) if together else None
-    if together and numpy.isinf(numbers).any():  # Only the slow way names the cell.
+    with numpy.errstate(over="ignore", invalid="ignore"):
+        numbers: Any = numpy.asarray(X[[features[k] for k in together]], numpy.float32) if together else None
+        may_be_infinite = together and not numpy.isfinite(numbers.sum())
+    if may_be_infinite and numpy.isinf(numbers).any():  # Only the slow way names the cell.
         together = []
     if len(together) == len(features):
         return numpy.asarray(numbers)
-    matrix = numpy.zeros((len(X), len(features)), numpy.float32, order="F")
+    others = {features[feature] for feature in numeric}.difference(features[feature] for feature in together)
+    if others:
+        arrow = pyarrow.table({name: _as_arrow(X[name]) for name in others})
+        matrix = Cells(arrow, "", None, "X", is_settled=True).numbers(features, set(features) - others)
+    else:
+        matrix = numpy.zeros((len(X), len(features)), numpy.float32, order="F")
     if together:
         matrix[:, together] = numbers
-    others = sorted(set(numeric).difference(together))
-    names = [features[feature] for feature in others]
-    cells = Cells(pyarrow.table([_as_arrow(X[name]) for name in names], names), "", None, "X", is_settled=True)
-    for feature, name in zip(others, names):
-        cells.fill(matrix[:, feature], name)
     return matrix
 
 
@@ -163,7 +167,7 @@ def _spelt(objects: Iterable[Any]) -> Any:
 def _kind_of(column: Any, arrow: Any) -> str:
     if arrow is not None:
         return kind_of(pyarrow.field("", arrow.type))
-    return "text" if hasattr(column, "cat") or any(isinstance(cell, str) for cell in column) else "number"
+    return "text" if str(column.dtype) == "category" or any(isinstance(cell, str) for cell in column) else "number"
 
 
 def _as_category(column: Any, arrow: Any) -> Any:

@@ -14,8 +14,9 @@ from sklearn.preprocessing import FunctionTransformer
 from sklearn.utils import check_array
 
 from .._categories import format_1
+from .._categories.lookup import Way
 from .._categories.ranks import Ranks
-from .._lake.spellings import PADDING
+from .._lake.spellings import PADDING, composed
 from .._model.forest import Batch
 from ._frames import GAPS_AS_SPELT
 from ._trees import renumbered
@@ -59,22 +60,26 @@ def _for_numbers(names: list[str]) -> Any:
 
 def _for_category(name: str, category: Ranks) -> Any:
     """Each way gives a cell's rank or NaN. Later ways add more to theirs, so the least is the first that was found."""
-    read: Any
-    spell = [methodcaller("astype", _TEXT), methodcaller("tolist")]
-    if category.lookup == 1:
-        read, padding = [itemgetter([name]), partial(numpy.asarray, dtype=object), numpy.ravel], format_1.PADDING
-    else:  # Taken one by one, whole numbers stay whole beside a gap.
-        read, padding = [itemgetter(name), partial(numpy.fromiter, dtype=object)], PADDING
-    ways: list[tuple[Any, Any, Any]] = [
-        (spell, [methodcaller("strip", padding), *way.steps], way.ranks) for way in category.ways
-    ]
-    if category.lookup > 1 and category.by_value.keys() & GAPS_AS_SPELT:
-        ways.insert(0, ([], [repr], dict.fromkeys(_GAPS_AS_SHOWN, category.ways[0].ranks[""])))
-    span, found = 1 + max(category.of_others, *category.by_value.values(), 0), []
-    for number, (whole, steps, ranks) in enumerate(ways):
-        by_cell = [partial(map, step) for step in (*steps, ranks.get)]
+    span = 1 + max(category.of_others, *category.by_value.values(), 0)
+    of_gaps = category.ways[0].ranks.get("", category.of_others)
+    ways = [Way([repr], dict.fromkeys(_GAPS_AS_SHOWN, of_gaps)), *category.ways]
+
+    def way(number: int) -> tuple[str, Any]:
+        by_cell = [partial(map, step) for step in (*ways[number].steps, ways[number].ranks.get)]
         as_column: Any = partial(numpy.array, dtype=float), methodcaller("reshape", -1, 1), partial(add, number * span)
-        found.append((f"way-{number}", _chain(*whole, *by_cell, list, *as_column)))
+        return f"way-{number}", _chain(*by_cell, list, *as_column)
+
+    read: Any
+    if category.lookup == 1:
+        read = itemgetter([name]), partial(numpy.asarray, dtype=object), numpy.ravel
+        tidy: Any = [methodcaller("strip", format_1.PADDING)]
+    else:  # Taken one by one, whole numbers stay whole beside a gap.
+        read = itemgetter(name), partial(numpy.fromiter, dtype=object)
+        tidy = methodcaller("strip", PADDING), composed
+    spell = _chain(methodcaller("astype", _TEXT), methodcaller("tolist"), *(partial(map, own) for own in tidy), list)
+    found = [("texts", make_pipeline(spell, FeatureUnion(list(map(way, range(1, len(ways)))))))]
+    if category.lookup > 1 and category.by_value.keys() & GAPS_AS_SPELT:
+        found.append(way(0))
     or_others = partial(numpy.nan_to_num, nan=len(ways) * span + category.of_others)
     first: Any = or_others, methodcaller("min", axis=1, keepdims=True), methodcaller("__mod__", span)
     return make_pipeline(_chain(*read), FeatureUnion(found), _chain(*first))
