@@ -298,7 +298,8 @@ def test_sparks_timestamps_are_kept_as_they_are(tmp_path, times):
 def test_a_footer_that_counts_no_rows_hides_none(tmp_path):
     table = pandas.DataFrame({"x": range(50)})
     count, row_groups = b"\x16\x64", b"\x19\x1c"  # In Thrift's compact form.
-    assert (content := table.to_parquet()).count(count + row_groups) == 1
+    content = table.to_parquet()
+    assert content.count(count + row_groups) == 1
     (tmp_path / "rows").write_bytes(content.replace(count + row_groups, b"\x16\0" + row_groups))
     assert pyarrow.parquet.read_metadata(tmp_path / "rows").num_rows == 0
     assert forest().fit(table, table.x).predict_to(tmp_path / "rows", tmp_path / "out") == 50
@@ -361,12 +362,18 @@ def test_so_do_the_types_of_all_parquet_files(tmp_path, usual, odd, is_category)
     ["${:.2f}", "({:.2f})", "{:.2f}-", "{:.2f} kg", "{:.0f} km/h", "{:.1f}°C", "EUR {:.2f}", "R$ {:,.2f}", "{:.1f}K"],
 )
 def test_amounts_in_another_notation_are_refused(tmp_path, notation):
-    cells = [notation.format(abs(row) if notation[0] in "({" else row) for row in numpy.arange(-150, 150) * 12.25]
+    cells = [notation.format(row - 1000 * (notation[0] not in "({")) for row in numpy.arange(300) * 12.25]
     assert outcome_of(cells, 1, tmp_path) == "spoilt"
+    with pytest.raises(ValueError, match="'a' is text, but nearly all its cells are different numbers"):
+        forest().fit(pandas.DataFrame({"a": cells}), range(300))
 
 
 @pytest.mark.parametrize(
-    "spell", [lambda k: f"{k % 5} kg", "shop {}".format, "{}A".format, lambda k: f"E{k / 10}", "{}-7".format]
+    "spell",
+    [
+        *(form.format for form in ("shop {}", "{}A", "{}-7", "1.{}.2", "10.20.30.{}", "{:02}.01.2027", "E{}.1")),
+        *(lambda k: f"{k % 5} kg", lambda k: f"{k % 5}-", lambda k: "½¼"[k % 2]),
+    ],
 )
 def test_sizes_and_codes_are_no_amounts(tmp_path, spell):
     assert outcome_of([spell(row % 300) for row in range(900)], 1, tmp_path)[0] == "category"
@@ -405,3 +412,12 @@ def test_a_column_with_no_name_is_left_out_with_a_warning_unless_it_counts_rows(
             warnings.simplefilter("always")
             assert forest().fit(*arguments).feature_names_in_.tolist() == ["x"]
         assert sum("it has no name" in str(own.message) for own in told) == is_told
+
+
+@pytest.mark.xfail(strict=True, reason="only the files that the driver looks at say whether a column numbers rows")
+@pytest.mark.filterwarnings("ignore:.*row numbers")
+def test_a_column_that_numbers_the_rows_of_only_some_files_is_a_feature_however_many_they_are(tmp_path):
+    for number in range(40):
+        table = pandas.DataFrame({"X": [5] * 50 if number == 1 else range(50), "a": 0, "y": 0})
+        table.to_csv(tmp_path / f"{number:02}", index=False)
+    assert forest().fit(tmp_path, "y").n_features_in_ == forest().fit(tmp_path / "0[01]", "y").n_features_in_

@@ -10,6 +10,7 @@ import pyarrow
 import pyarrow.compute
 
 from .._lake.arrays import Array, as_array, taken
+from .._lake.written import MEASUREMENT
 from .._scrambling import scramble
 
 _SAMPLED = 1 << 11
@@ -48,8 +49,7 @@ class Sample(NamedTuple):
         return len(self.fractions()) > _SHARE_OF_MEASUREMENTS * len(self.values)
 
     def fractions(self) -> Any:
-        pattern = r"^[-+]?[0-9]*\.[0-9]+([eE][-+]?[0-9]+)?$"
-        return self.values.filter(pyarrow.compute.match_substring_regex(self.values, pattern))
+        return self.values.filter(pyarrow.compute.match_substring_regex(self.values, MEASUREMENT))
 
     def counts_outside(self, vocabulary: Any) -> Array:
         places = as_array(pyarrow.compute.index_in(vocabulary, self.values), numpy.int32, -1)

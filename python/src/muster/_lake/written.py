@@ -16,15 +16,22 @@ from .labels import MISSING, MISSING_AMONG_NUMBERS, NUMBER, number_in
 UNDECLARED, OF_A_FOLDER = {b"muster": b"undeclared"}, {b"muster": b"folder"}
 #: A terminal's colours, and characters that take no room. Both Python's and Arrow's patterns can hold it.
 INVISIBLE = "\x1b\\[[0-9;]*m|[\x01-\x08\x0e-\x1b\x7f\xad\u200b-\u200f\u202a-\u202e\u2060-\u206f\ufeff]"
-_DIGITS = r"(\pN+([.,]\pN+)?|[.,]\pN+|\pN{1,3}([,.'\x{2019}\pZ]\pN{2,3})+([.,]\pN+)?)(e[-+]?\d+)?"
-_SIGN = r"[-+(\x{2212}\x{2013}]?"
-#: With a decimal comma, thousands apart, a currency, or a sign elsewhere. As categories they would lose their order.
-_OTHER_NOTATION = rf"{_SIGN}(\pL{{0,2}}\p{{Sc}})?\pZ?{_SIGN}({_DIGITS}|inf(inity)?)\)?\pZ?[%\p{{Sc}}]?[-)]?"
-#: With a unit, such as 3.5 kg and EUR 3.50. So are sizes written, of which there are only a few.
+# These patterns are Arrow's, and ignore letter case.
+_GROUPED = r"\d{1,3}([,.'\x{2019}\pZ]\d{3})+|\d\d?(,\d\d)+,\d{3}"
+_FRACTION = rf"(\d*|{_GROUPED})[.,]\d+(e[-+]?\d+)?"
+_DIGITS = rf"(\d+|{_GROUPED}|{_FRACTION})".replace(r"\d", r"\p{Nd}")
+_SIGN = r"[-+\x{2212}\x{2013}]?"
+#: With a currency's symbol, or as accountants write a negative one.
+_MONEY = rf"[-(]?(\pL{{0,2}}\p{{Sc}}\pZ?[-(]?{_DIGITS}|{_DIGITS}\pZ?\p{{Sc}})[-)]?|\({_FRACTION}\)|{_FRACTION}-"
+#: As categories these would lose their order unnoticed.
+_OTHER_NOTATION = rf"{_SIGN}({_DIGITS}\pZ?%?|inf(inity)?|{_MONEY})"
+#: Such as 3.5 kg, EUR 3.50 and (350). Sizes and grades are written so too, but there are only a few of those.
 _AMOUNT = (
-    rf"{_SIGN}({_DIGITS}(\pZ[^\pN\pZ]{{1,5}}[23²³]?|[kmc]?[gm]|[km]?s|°[cf]?)|\pN*[.,]\pN+[^\pN\pZ]{{1,5}}"
-    rf"|(\pL{{2,3}}\.?\pZ|\pL{{3}}){_SIGN}[\pN,.']*[.,]\pN\pN)\)?"
+    rf"{_SIGN}({_DIGITS}(\pZ[^\pN\pZ]{{1,5}}[23²³]?|[kmc]?[gm]|[km]?s|°[cf]?|-)|{_FRACTION}[^\pN\pZ]{{1,5}}"
+    rf"|(\pL{{2,3}}\.?\pZ|\pL{{3}})-?(\d+|{_GROUPED})[.,]\d\d|\({_DIGITS}\))"
 )
+#: Whatever of all that no column of ids would hold.
+MEASUREMENT = rf"(?i)^({_SIGN}(\d*[.,]\d+(e[-+]?\d+)?|\d{{1,3}}(,\d{{3}})+\.\d+|{_MONEY})|{_AMOUNT})$"
 _TIME = r"\d{4}-\d\d-\d\d([T ]\d\d:\d\d.*)?"
 #: A column with more different numbers for each different word holds numbers, and its words are mistakes.
 _MOST_NUMBERS_TO_A_WORD = 10
