@@ -54,6 +54,11 @@ public final class Credentials {
      * {@code MUSTER_CREDENTIALS} stands in for both, or for the authority alone.
      */
     public static Optional<Credentials> fromEnvironment() {
+        return fromEnvironment(Credentials::read);
+    }
+
+    /** The same, for a program that takes other folders too. */
+    public static Optional<Credentials> fromEnvironment(Function<Path, Credentials> readFolder) {
         Map<String, String> environment = System.getenv();
         String authority = environment.getOrDefault("MUSTER_TLS_CA", "");
         String token = environment.getOrDefault("MUSTER_TOKEN", "");
@@ -64,7 +69,8 @@ public final class Credentials {
         if (folder.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(token.isEmpty() ? read(Path.of(folder)) : of(Path.of(folder, AUTHORITY_FILE), token));
+        return Optional.of(
+                token.isEmpty() ? readFolder.apply(Path.of(folder)) : of(Path.of(folder, AUTHORITY_FILE), token));
     }
 
     /**

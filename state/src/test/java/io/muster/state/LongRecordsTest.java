@@ -167,7 +167,12 @@ class LongRecordsTest {
     }
 
     private static void load(Replica target, int attempt, SnapshotSummary summary, List<byte[]> pieces) {
-        assertThat(range(target, "restore-begin", attempt, "b", summary.largestItemBytes()))
+        assertThat(range(
+                        target,
+                        "restore-begin",
+                        attempt,
+                        "b",
+                        summary.largestItems().values().stream().reduce(0, Math::max)))
                 .isInstanceOf(Map.class);
         for (int i = 0; i < pieces.size(); i++) {
             assertThat(pieces.get(i).length).isLessThan(4 << 20);

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -44,7 +45,15 @@ final class BackupFile {
     private static final int MAX_SLICE_BYTES = 1 << 20;
 
     /** What a whole file holds. The label tells it from every other backup. */
-    record Summary(String label, int format, long objects, int largestItemBytes) {}
+    record Summary(String label, int format, long objects, Map<Long, Integer> largestItems) {
+        int largestItemBytes() {
+            return largestItems.values().stream().reduce(0, Math::max);
+        }
+
+        int largestItemBytesOf(long generation) {
+            return largestItems.getOrDefault(generation, 0);
+        }
+    }
 
     private BackupFile() {}
 
@@ -140,14 +149,13 @@ final class BackupFile {
             byte[] label = in.readNBytes(in.readUnsignedShort());
             long position = (long) MAGIC.length + Integer.BYTES + Short.BYTES + label.length;
             List<SnapshotSummary> groups = readFrames(in, checksum, channel, position, readerOfGroup);
-            int largestItemBytes = groups.stream()
-                    .mapToInt(SnapshotSummary::largestItemBytes)
-                    .max()
-                    .orElse(0);
+            Map<Long, Integer> largestItems = groups.stream()
+                    .flatMap(group -> group.largestItems().entrySet().stream())
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
             if (groups.stream().anyMatch(group -> group.version() > Math.max(format, Versions.VERSION_6))) {
                 throw CommandFailure.noAnswer("the cluster's version was raised while " + name + " was written");
             }
-            return new Summary(new String(label, UTF_8), format, countObjects(groups), largestItemBytes);
+            return new Summary(new String(label, UTF_8), format, countObjects(groups), largestItems);
         } catch (EOFException e) {
             throw CommandFailure.refused(name + " is damaged: it is cut short");
         } catch (MalformedException e) {

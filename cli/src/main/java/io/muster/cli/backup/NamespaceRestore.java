@@ -114,8 +114,12 @@ final class NamespaceRestore {
     private void load(Ranges ranges, long generation) throws IOException {
         List<Ranges.Answer> groups = ranges.read(0, Slots.DIRECTORY + 1, "restore-status");
         long attempt = Loading.nextAttempt(groups);
-        List<Ranges.Answer> begun =
-                ranges.change(groups, OperatorMethods.BEGIN_NAMESPACE, attempt, generation, backup.largestItemBytes());
+        List<Ranges.Answer> begun = ranges.change(
+                groups,
+                OperatorMethods.BEGIN_NAMESPACE,
+                attempt,
+                generation,
+                backup.largestItemBytesOf(saved.generation()));
         new Loading(ranges::changeAsync, begun, attempt)
                 .load(place, backup, sink -> new NamespaceSieve(saved.generation(), sink));
         ranges.change(groups, "restore-finish", attempt);

@@ -64,7 +64,8 @@ public final class ClusterOptions {
         Path given = folder;
         if (credentials == null) {
             credentials = given == null
-                    ? CommandFailure.readUsage(Credentials::fromEnvironment).orElse(null)
+                    ? CommandFailure.readUsage(() -> Credentials.fromEnvironment(CredentialsFolder::readAny))
+                            .orElse(null)
                     : CommandFailure.readUsage(() -> CredentialsFolder.readAny(given));
         }
         return Optional.ofNullable(credentials);

@@ -117,8 +117,9 @@ public final class Salvage {
                 best = null;
             }
             if (start == Slots.DIRECTORY) {
-                renamed = NamespaceRegistry.reconcile(state, reconciliation, LogRules.served(version()));
+                renamed = new NamespaceRegistry(state, LogRules.served(version())).reconcile(reconciliation, remarks);
             } else {
+                reconciliation.leaveOutArrivingNamespace(state);
                 reconciliation.installNewestTypes(state);
                 reconciliation.noteNamespacesOf(state);
             }

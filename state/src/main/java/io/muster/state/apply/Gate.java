@@ -179,7 +179,7 @@ public final class Gate {
     }
 
     /** The part of a batch that an interrupted restore left would otherwise take room until the next one. */
-    void onDropped(long dropped) {
+    public void onDropped(long dropped) {
         if (dropped == arrivingGeneration()) {
             stage = Stage.BROKEN;
             fragments = new byte[0];
@@ -187,7 +187,7 @@ public final class Gate {
     }
 
     /** The generation that is being restored alone, or 0. */
-    long arrivingGeneration() {
+    public long arrivingGeneration() {
         return isUnderWay() ? generation : 0;
     }
 

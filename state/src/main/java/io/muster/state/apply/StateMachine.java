@@ -340,6 +340,10 @@ public final class StateMachine implements GroupState {
         return types;
     }
 
+    public Gate gate() {
+        return gate;
+    }
+
     public GroupNamespaces namespaces() {
         return namespaces;
     }

@@ -160,11 +160,16 @@ public final class GroupNamespaces {
 
     /** Leaves the namespace itself as it is, because an open snapshot may still be reading it. */
     public void drop(long generation, Replies replies) {
-        settle();
         dropped.add(generation);
         goneBack.remove(generation);
         reopenedAt.remove(generation);
         quotaSteps.remove(generation);
+        empty(generation, replies);
+    }
+
+    /** Takes away all that is held of it here, and leaves it open. */
+    public void empty(long generation, Replies replies) {
+        settle();
         NamespaceState space = byGeneration.remove(generation);
         if (space != null) {
             snapshots.onDropped(generation, space.countedBytes);

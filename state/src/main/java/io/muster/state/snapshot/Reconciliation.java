@@ -3,10 +3,12 @@ package io.muster.state.snapshot;
 import io.muster.protocol.CallHeader;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.StateMachine;
+import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.types.StoredType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ public final class Reconciliation {
     private final NavigableSet<Long> used = new TreeSet<>();
     private final NavigableSet<Long> retired = new TreeSet<>();
     private final NavigableSet<Long> goneBack = new TreeSet<>();
+    private final Map<Long, List<Integer>> leftOut = new TreeMap<>();
 
     /** Whether the replay that gave this state could not tell what some entry of an earlier release meant. */
     public static boolean restsOnGuess(GroupState state) {
@@ -42,6 +45,25 @@ public final class Reconciliation {
 
     public void installNewestTypes(GroupState state) {
         newestTypes.values().forEach(((StateMachine) state).types()::install);
+    }
+
+    /**
+     * A namespace is also sealed while it is being restored, and then has objects that are only half there. That is no sign
+     * of a drop, so the state just gives up its part.
+     */
+    public void leaveOutArrivingNamespace(GroupState state) {
+        StateMachine machine = (StateMachine) state;
+        long generation = machine.gate().arrivingGeneration();
+        if (generation != 0) {
+            machine.gate().onDropped(generation);
+            machine.namespaces().empty(generation, Replies.NONE);
+            leftOut.computeIfAbsent(generation, _ -> new ArrayList<>()).add(state.start());
+        }
+    }
+
+    /** The groups whose part of this generation has been left out. */
+    public List<Integer> groupsWithout(long generation) {
+        return leftOut.getOrDefault(generation, List.of());
     }
 
     public void noteNamespacesOf(GroupState state) {

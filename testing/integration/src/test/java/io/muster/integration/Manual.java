@@ -3,6 +3,7 @@ package io.muster.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.cli.common.ThisProgram;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,13 @@ import java.util.regex.Pattern;
 
 /** Runs the examples of a page of the manual, and other programs. */
 final class Manual {
+    /** The words with which a shell runs the built jar through the shipped launcher. */
+    static final String LAUNCHER = "env JAVA_HOME='%s' '%s' '%s'"
+            .formatted(
+                    System.getProperty("java.home"),
+                    Path.of("../../scripts/launch").toAbsolutePath(),
+                    ThisProgram.JAR.getParent());
+
     private Manual() {}
 
     static List<String> blocks(String page, String language) throws IOException {

@@ -6,15 +6,13 @@ import io.muster.cli.local.LocalCluster;
 import io.muster.client.Muster;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Backups through pipes, and as the timer takes them. */
+/** Backups through pipes. */
 @Timeout(180)
 class StreamedBackupIT extends LocalClusterFixture {
     private final byte[] noise = new byte[3 << 20];
@@ -83,24 +81,28 @@ class StreamedBackupIT extends LocalClusterFixture {
     }
 
     @Test
-    void theTimersServiceKeepsAWeekOfBackups() throws Exception {
-        Path kept = Files.createDirectory(scratch.resolve("kept"));
-        for (int days : new int[] {6, 8}) {
-            Files.setLastModifiedTime(
-                    Files.createFile(kept.resolve(days + "-days.backup")),
-                    FileTime.from(Instant.now().minus(Duration.ofDays(days))));
-        }
-        String start = "=/bin/sh -c '";
-        for (String line : Files.readAllLines(Path.of("../../distribution/src/muster-backup.service"))) {
-            if (line.contains(start)) {
-                String script = line.substring(line.indexOf(start) + start.length(), line.length() - 1);
-                bash("STATE_DIRECTORY=kept; " + script.replace("/opt/muster/bin/muster", "%s"), old);
+    void whatTheJvmPrintsStaysOutOfTheStream() throws Exception {
+        String noisily = "MUSTER_JAVA_OPTS=-Xlog:gc JAVA_TOOL_OPTIONS=-XX:+PrintCommandLineFlags MUSTER_CLUSTER="
+                + old.node(0).address() + " " + Manual.LAUNCHER;
+        assertThat(bash(noisily + " backup - | cat >backup")).contains("[gc]", "Backed up");
+        old.stop();
+        assertThat(bash(noisily + " salvage - '" + old.node(0).data() + "' >salvage"))
+                .contains("[gc]", "Salvaged");
+
+        for (String file : List.of("backup", "salvage")) {
+            try (LocalCluster fresh = LocalCluster.create(scratch.resolve("from-" + file), 1)) {
+                assertThat(bash("%s restore " + file, fresh)).startsWith("Restored");
+                assertRestored(fresh);
             }
         }
+    }
 
-        assertThat(kept.toFile().list())
-                .hasSize(2)
-                .contains("6-days.backup")
-                .anyMatch(name -> name.matches("\\d{4}-\\d\\d-\\d\\d\\.backup"));
+    @Test
+    void aPipeWithANameIsReadOnce() throws Exception {
+        bash("%s backup nightly", old);
+        try (LocalCluster fresh = LocalCluster.create(scratch.resolve("fresh"), 1)) {
+            assertThat(bash("%s restore <(cat nightly)", fresh)).startsWith("Restored");
+            assertRestored(fresh);
+        }
     }
 }

@@ -15,6 +15,7 @@ import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
+import io.muster.state.apply.OperatorMethods;
 import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
@@ -246,6 +247,45 @@ class SalvageStoriesTest extends Story {
         assertThat(askRegistry(salvaged, "find", name)).isEqualTo(ModelResult.ok(unheardOf.generation()));
         assertThat(askRegistry(salvaged, "create", "day")).isEqualTo(ModelResult.ok(unheardOf.generation() + 1));
         assertThat(pendingDrops(salvaged)).containsExactly(dropped.generation());
+        assertThat(salvaged.findings.remarks()).anyMatch(remark -> remark.startsWith("Namespace night is dropped"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyFromWhileANamespaceWasBeingRestoredDoesNotDropIt(boolean isDirectoryAsOld) {
+        Namespace arriving = create(SystemTypes.PROVISIONAL_PREFIX + "night");
+        long generation = arriving.generation();
+        changeEveryGroup(OperatorMethods.BEGIN_NAMESPACE, 1, generation, 0);
+        add(300);
+        MemoryDisk.Copy old = folderOf(a);
+        changeEveryGroup("restore-finish", 1);
+        valueOf(cluster.connect("operator", null)
+                .muster()
+                .callAsync(
+                        SystemTypes.NAMESPACES,
+                        SystemTypes.NAMESPACES_OBJECT,
+                        SystemTypes.RENAME,
+                        arriving.name(),
+                        generation,
+                        "night",
+                        Long.MAX_VALUE,
+                        Long.MAX_VALUE));
+        add(300);
+
+        Salvaged salvaged = isDirectoryAsOld
+                ? salvage(old)
+                : salvage(old, without(folderOf(b), name -> name.startsWith("snapshot-0-")));
+        String name = isDirectoryAsOld ? "salvaged-" + generation : "night";
+        assertThat(askRegistry(salvaged, "find", name)).isEqualTo(ModelResult.ok(generation));
+        assertThat(pendingDrops(salvaged)).isEmpty();
+        assertThat(salvaged.findings.remarks())
+                .anyMatch(remark ->
+                        remark.startsWith("Missing: the objects of namespace " + name + " in the groups [0]"));
+    }
+
+    private void changeEveryGroup(String method, Object... arguments) {
+        cluster.operator().changeEveryGroup(method, List.of(arguments), () -> {});
+        within(MINUTE, cluster.operator()::isIdle);
     }
 
     @Test

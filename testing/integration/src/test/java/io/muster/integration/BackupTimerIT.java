@@ -1,0 +1,75 @@
+package io.muster.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.SparePorts;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the shipped unit's commands in its own environment. Only its two folders are turned to this test's. */
+@Timeout(180)
+class BackupTimerIT extends LocalClusterFixture {
+    private static final String SHELL = "=/bin/sh -c '";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itTakesABackupAndKeepsAWeekOfThem(boolean isSecured) throws Exception {
+        new Shell(scratch)
+                .run(
+                        "local start --nodes 1" + (isSecured ? " --secure" : ""),
+                        "--port",
+                        SparePorts.reserve(),
+                        "--dir",
+                        folder)
+                .succeeds();
+        LocalCluster cluster = LocalCluster.open(folder);
+        Path etc = Files.createDirectory(scratch.resolve("etc"));
+        if (isSecured) {
+            Files.createSymbolicLink(etc.resolve("node"), cluster.credentials().node());
+        }
+        Path kept = Files.createDirectory(scratch.resolve("kept"));
+        leave(kept.resolve("6-days.backup"), 6);
+        leave(kept.resolve("8-days.backup"), 8);
+        leave(kept.resolve("killed.backup.123.partial"), 2);
+
+        runUnit(
+                etc,
+                "STATE_DIRECTORY=" + kept,
+                "MUSTER_CLUSTER=" + cluster.node(0).address());
+
+        assertThat(kept.toFile().list())
+                .hasSize(2)
+                .contains("6-days.backup")
+                .anyMatch(name -> name.matches("\\d{4}-\\d\\d-\\d\\d\\.backup"));
+    }
+
+    private static void leave(Path file, int daysAgo) throws Exception {
+        Files.setLastModifiedTime(
+                Files.createFile(file), FileTime.from(Instant.now().minus(Duration.ofDays(daysAgo))));
+    }
+
+    private static void runUnit(Path etc, String... variables) throws Exception {
+        List<String> environment = new ArrayList<>(List.of("env", "-i", "PATH=/usr/bin:/bin"));
+        environment.addAll(List.of(variables));
+        for (String written : Files.readAllLines(Path.of("../../distribution/src/muster-backup.service"))) {
+            String line = written.replace("/etc/muster", etc.toString()).replace("%%", "%");
+            if (line.startsWith("Environment=")) {
+                environment.add(line.substring("Environment=".length()));
+            } else if (line.contains(SHELL)) {
+                String script = line.substring(line.indexOf(SHELL) + SHELL.length(), line.length() - 1);
+                List<String> command = new ArrayList<>(environment);
+                command.addAll(List.of("/bin/sh", "-c", script.replace("/opt/muster/bin/muster", Manual.LAUNCHER)));
+                Manual.run(command.toArray(String[]::new));
+            }
+        }
+    }
+}
