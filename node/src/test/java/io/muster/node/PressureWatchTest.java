@@ -73,7 +73,8 @@ class PressureWatchTest {
                 List.of(),
                 "",
                 new UpgradeStatus("", "", ""),
-                VersionStatus.ofThisRelease(true, Versions.CURRENT, 0));
+                VersionStatus.ofThisRelease(true, Versions.CURRENT, 0),
+                List.of());
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }
 }

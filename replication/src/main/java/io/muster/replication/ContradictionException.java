@@ -7,13 +7,26 @@ package io.muster.replication;
 public final class ContradictionException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    private ContradictionException(String message) {
+    private final boolean overrules;
+
+    private ContradictionException(String message, boolean overrules) {
         super(message);
+        this.overrules = overrules;
+    }
+
+    /** Whether the group has gone on without something that this replica knows to be committed. */
+    public boolean overrules() {
+        return overrules;
+    }
+
+    ContradictionException ofLeader() {
+        return new ContradictionException(String.valueOf(getMessage()), true);
     }
 
     static void unless(boolean holds, String rule, long first, long second) {
         if (!holds) {
-            throw new ContradictionException("it breaks the rule that " + rule + " (" + first + ", " + second + ")");
+            throw new ContradictionException(
+                    "it breaks the rule that " + rule + " (" + first + ", " + second + ")", false);
         }
     }
 }

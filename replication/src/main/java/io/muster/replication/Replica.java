@@ -326,7 +326,11 @@ public final class Replica {
         }
         ContradictionException.unless(follower.leader == from, "a term has one leader", follower.leader, from);
         newestMembershipSeen = Math.max(newestMembershipSeen, append.membershipVersion());
-        follower.onAppend(append);
+        try {
+            follower.onAppend(append);
+        } catch (ContradictionException e) {
+            throw e.ofLeader();
+        }
     }
 
     private void onAdmission(int from, Admission admission) {

@@ -3,6 +3,7 @@ package io.muster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Generation 5 of a backup is loaded as generation 9 into a group that goes on serving its own 5 and 6. */
 class NamespaceRestoreTest {
     private static final String NAME = Replica.nameIn(true, "n");
+    private static final String LOCK = Replica.nameIn(true, "s");
 
     private final Replica source = new Replica();
     private final Replica target = new Replica();
@@ -51,6 +53,28 @@ class NamespaceRestoreTest {
         assertThat(countIn(child, 9)).isEqualTo(40L);
         assertThat(countIn(child, 6)).isEqualTo(1L);
         assertThat(countIn(child, 7)).isEqualTo(0L);
+    }
+
+    @Test
+    void aLeaseLosesNoTimeWhileTheRestIsLoadedThroughARestartAndASplit() {
+        source.pass(1_000_000);
+        source.call(Caller.generated(1, 1).in(5).call("semaphore", LOCK, "init", 1));
+        source.call(Caller.generated(1, 2).in(5).call("semaphore", LOCK, "acquire", LeaseHolder.key(1), 1));
+        source.call(Caller.generated(1, 3).in(5).call("semaphore", LOCK, "renew", LeaseHolder.key(1), 500));
+        range(target, "restore-namespace", 1, 9, 0);
+        target.pass(7000);
+        range(target, "restore-load", 1, 1, Pieces.ofNamespace(5, source.state), true);
+        target.pass(60_000);
+        Replica child = new Replica(target.state.splitOff(Slots.COUNT / 2)).restored();
+        child.pass(1000);
+        range(child, "restore-finish", 1);
+        range(child, "restore-finish", 1);
+
+        CallView available = Caller.reader().in(9).call("semaphore", LOCK, "available");
+        child.pass(499);
+        assertThat(child.call(available)).isEqualTo(0L);
+        child.pass(1);
+        assertThat(child.call(available)).isEqualTo(1L);
     }
 
     @Test

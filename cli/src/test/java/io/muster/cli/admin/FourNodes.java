@@ -93,6 +93,7 @@ final class FourNodes {
                 absences,
                 "",
                 new UpgradeStatus("", "", ""),
-                versions);
+                versions,
+                List.of());
     }
 }

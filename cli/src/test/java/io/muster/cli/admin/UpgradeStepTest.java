@@ -22,7 +22,7 @@ class UpgradeStepTest {
 
     @Test
     void aNodeOfThePreviousReleaseBlocksItEvenAfterTheFirstPins() {
-        assertThat(next(UNRAISED, PINNED, VersionStatus.OF_PREVIOUS_RELEASE, List.of()))
+        assertThat(next(UNRAISED, PINNED, new VersionStatus("0.7.0", 7, true, 7, 0), List.of()))
                 .isInstanceOfSatisfying(
                         UpgradeStep.Blocked.class,
                         blocked -> assertThat(blocked.reason()).contains("0.7.0 still runs at host-3:7400"));

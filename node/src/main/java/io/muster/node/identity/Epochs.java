@@ -293,6 +293,13 @@ public final class Epochs implements Peers.Header {
                 .toList();
     }
 
+    /** The nodes that refuse this folder although it has been trusted. */
+    public List<Integer> doubters() {
+        return replicas.isDiskProven()
+                ? verdicts.refusers().stream().map(peer -> peer.id).sorted().toList()
+                : List.of();
+    }
+
     /** Why this process must stop, or null. */
     public @Nullable String fencedBecause() {
         return verdicts.mustStopBecause() != null ? verdicts.mustStopBecause() : upgrades.mustStopBecause();

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class DigestAudit {
     private static final Logger LOG = LoggerFactory.getLogger(DigestAudit.class);
     private static final long ASK_EVERY_MILLIS = 1000;
+    private static final long LOOK_FOR_ROOM_MILLIS = 60_000;
 
     /** A bug that strikes at every audit must not fill the disk. */
     private static final int MOST_COPIES_OF_GROUP = 3;
@@ -49,6 +50,8 @@ public final class DigestAudit {
     private long nextRequestAt;
     private boolean leaving;
     private boolean needsCopy;
+    private boolean isOverruled;
+    private long nextLeaveAt;
 
     /** Of all the audits on a node. */
     static final class Counts {
@@ -146,7 +149,7 @@ public final class DigestAudit {
 
     /** Whether any two replicas have differed since all the voters last agreed. */
     public boolean differs() {
-        return differs;
+        return differs || isOverruled;
     }
 
     /** Since all the voters last agreed. */
@@ -175,6 +178,25 @@ public final class DigestAudit {
 
     void onCopied() {
         needsCopy = false;
+    }
+
+    /** The group has gone on without calls that this replica knows to be confirmed, as only old disks can make it. */
+    void onOverruled() {
+        if (!isOverruled) {
+            LOG.error(
+                    "Group {}: its other replicas have gone back in time, and lack calls that this one has",
+                    group.id());
+            isOverruled = true;
+        }
+        if (view.now() >= nextLeaveAt && !view.trial().isOn()) {
+            nextLeaveAt = view.now() + LOOK_FOR_ROOM_MILLIS;
+            leave(false);
+        }
+    }
+
+    /** Its data must then stay until it has been copied. */
+    boolean isOverruled() {
+        return isOverruled;
     }
 
     /** @param silent whether the replica has answered nothing since it came to differ, so that it can go without a copy */

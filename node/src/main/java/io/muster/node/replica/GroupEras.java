@@ -38,6 +38,15 @@ final class GroupEras implements Replies.InRanges {
         range = null;
     }
 
+    /** Whether a history that has got further has all that this replica has applied, as far as eras can tell. */
+    boolean leadTo(EraTable later) {
+        if (table.rows().isEmpty() || later.rows().isEmpty()) {
+            return true;
+        }
+        long end = later.endOf(table.rows().getLast().era());
+        return end == EraTable.FORGOTTEN || end >= index();
+    }
+
     /** The terms of earlier versions began no eras. */
     void onNewTerm(Entry first, long index) {
         ByteReader body = first.body();

@@ -85,7 +85,7 @@ final class ReplicaLifecycle {
         GroupReplica group = Objects.requireNonNull(groups.find(id));
         group.applySplitsOf(proof);
         group.noteIfSound();
-        if (group.isPinned()) {
+        if (group.isPinned() || group.audit.isOverruled()) {
             return; // It will be told again.
         }
         GroupRecord marker = GroupRecord.removed(group.replica.term(), proof);

@@ -14,6 +14,7 @@ import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
+import io.muster.replication.ContradictionException;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
@@ -242,7 +243,14 @@ public final class Replicas implements ReplicaKeeper {
             group = lifecycle.greetStranger(from, id, message);
         }
         if (group != null) {
-            group.replica.receive(from, missedEntries.screen(from, group, message, throttle.isSwamped()));
+            try {
+                group.replica.receive(from, missedEntries.screen(from, group, message, throttle.isSwamped()));
+            } catch (ContradictionException e) {
+                if (e.overrules()) {
+                    group.audit.onOverruled();
+                }
+                throw e;
+            }
             if (report != null) {
                 group.onRoomReport(from, (RaftMessage.Ack) message, report);
             }

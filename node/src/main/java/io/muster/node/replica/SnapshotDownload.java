@@ -190,11 +190,14 @@ final class SnapshotDownload {
         if (backlogged || complete || !fits) {
             heardAt = now; // The sender is waiting for this node.
         }
-        if (complete) {
+        if (group.replica.wantsSnapshot(header.position()) && !group.eras.leadTo(header.eras())) {
+            group.audit.onOverruled();
+        } else if (complete) {
             group.applySplitsOf(header.membership());
         }
         // An old snapshot that arrives after newer entries must not undo them.
         if (!group.replica.wantsSnapshot(header.position())
+                || group.audit.isOverruled()
                 || now - heardAt > FollowerLag.STALL_MILLIS
                 || (!fits && now >= refusedUntil)) {
             cancel();

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * What a node says of itself. The previous release's {@code muster status} reads it as far as {@code upgrade}, so nothing up to
+ * What a node says of itself. The previous release's {@code muster status} reads it as far as {@code versions}, so nothing up to
  * there may change, not even by a new constant of an enum.
  *
  * @param logBytesWritten since the node started
@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param unreachedPartners the nodes that share a group with it, and have not answered it for some seconds
  * @param codeOutage why it cannot run deployed code, or empty
  * @param absences the replicas that it has left out, or has no room to refill
+ * @param doubters the nodes that know of writes which its folder lacks, if its replicas count nonetheless
  */
 public record NodeStatus(
         int node,
@@ -42,12 +43,12 @@ public record NodeStatus(
         List<Absence> absences,
         String codeOutage,
         UpgradeStatus upgrade,
-        VersionStatus versions) {
+        VersionStatus versions,
+        List<Integer> doubters) {
     private static final RecordCodec<NodeStatus> CODEC = new RecordCodec<>(NodeStatus.class);
 
     /** It stands in for the components that the previous release does not send, and is otherwise never read. */
-    private static final byte[] ADDED_SINCE =
-            new RecordCodec<>(VersionStatus.class).encode(VersionStatus.OF_PREVIOUS_RELEASE);
+    private static final byte[] ADDED_SINCE = new ByteWriter().varint(0).toArray();
 
     /** Whether it is short of memory or disk, and so refuses growth. */
     public boolean full() {
@@ -77,6 +78,7 @@ public record NodeStatus(
         return Stream.of(
                         distinct(nodes, UpgradeStatus::keysInDoubt).stream(),
                         inOrder.stream().flatMap(NodeStatus::describeOutvoted),
+                        inOrder.stream().flatMap(NodeStatus::describeDoubters),
                         inOrder.stream().flatMap(status -> status.describeAbsences(true)),
                         strains,
                         inOrder.stream().flatMap(status -> status.describeAbsences(false)))
@@ -133,6 +135,14 @@ public record NodeStatus(
                         file -> "node " + node + " keeps " + file + " in its data folder: its replica of group "
                                 + FileNames.outvotedGroup(file)
                                 + " differed from the others, which may lack confirmed calls. `muster salvage` can read the file; delete it to end this warning");
+    }
+
+    private Stream<String> describeDoubters() {
+        return doubters.stream()
+                .map(doubter -> "node " + node + " counts, but node " + doubter
+                        + " knows of writes that its folder lacks, so their histories may differ. If node " + node
+                        + " runs on an old folder, confirmed calls may be missing: keep the folder of node " + doubter
+                        + " for `muster salvage`");
     }
 
     public byte[] encode() {

@@ -12,10 +12,6 @@ import java.util.Objects;
  * @param oldReplicas how many of its replicas would need entries or a snapshot of an earlier version than that to restart
  */
 public record VersionStatus(String release, int highest, boolean pinned, int cluster, int oldReplicas) {
-    /** That release says nothing of versions. */
-    public static final VersionStatus OF_PREVIOUS_RELEASE =
-            new VersionStatus(Versions.releaseOf(Versions.VERSION_6), Versions.VERSION_6, false, Versions.VERSION_6, 0);
-
     /** Classes that are not in a jar have no release of their own. */
     private static final String THIS_RELEASE = Objects.requireNonNullElse(
             VersionStatus.class.getPackage().getImplementationVersion(), Versions.releaseOf(Versions.CURRENT));

@@ -12,4 +12,9 @@ public interface SinceVersion8 {
     default boolean isSinceVersion8() {
         return version() >= 8;
     }
+
+    /** Whether a namespace's leases and wait limits stand still while it is being restored. */
+    default boolean stopsClockInNamespaceRestores() {
+        return isSinceVersion8();
+    }
 }

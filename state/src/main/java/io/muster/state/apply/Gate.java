@@ -36,6 +36,12 @@ public final class Gate {
     /** In a saved gate, in place of the stage, which follows the generation. */
     private static final String OF_NAMESPACE = "NAMESPACE";
 
+    /** The same, if the time at which the namespace's clock stands follows the generation. */
+    private static final String OF_STILL_NAMESPACE = "STILL-NAMESPACE";
+
+    /** In place of that time. */
+    static final long RUNNING = -1;
+
     /** How far a restore has come. */
     enum Stage {
         NONE,
@@ -59,6 +65,8 @@ public final class Gate {
 
     /** That the restore loads into, or 0 if it is of the whole cluster. */
     private long generation;
+
+    private long stillAt = RUNNING;
 
     private long attempt;
     private long lastBatch;
@@ -162,7 +170,7 @@ public final class Gate {
     }
 
     /** Returns false for a copy of the call that began it. */
-    boolean beginNamespace(long newAttempt, long newGeneration, boolean isUnused) {
+    boolean beginNamespace(long newAttempt, long newGeneration, boolean isUnused, long newStillAt) {
         if (newAttempt == attempt && newGeneration == generation) {
             return false;
         }
@@ -172,6 +180,7 @@ public final class Gate {
         stage = Stage.LOADING;
         backup = "";
         generation = newGeneration;
+        stillAt = newStillAt;
         attempt = newAttempt;
         lastBatch = 0;
         fragments = new byte[0];
@@ -189,6 +198,11 @@ public final class Gate {
     /** The generation that is being restored alone, or 0. */
     public long arrivingGeneration() {
         return isUnderWay() ? generation : 0;
+    }
+
+    /** The group time at which the clock of that generation stands, or {@link #RUNNING}. */
+    long stillAt() {
+        return arrivingGeneration() == 0 ? RUNNING : stillAt;
     }
 
     boolean awaitsBatch(long ofAttempt, long number) {
@@ -254,7 +268,9 @@ public final class Gate {
 
     void write(ByteWriter out) {
         out.u8(SnapshotFormat.GATE).signed(pauseId).varint(pausedUntil).bool(resumedInTime);
-        if (generation != 0) {
+        if (stillAt() != RUNNING) {
+            out.text(OF_STILL_NAMESPACE).varint(generation).varint(stillAt);
+        } else if (generation != 0) {
             out.text(OF_NAMESPACE).varint(generation);
         }
         out.text(stage.name()).text(backup).signed(attempt).varint(lastBatch).blob(fragments);
@@ -267,7 +283,9 @@ public final class Gate {
         gate.pausedUntil = SnapshotFormat.readNumber(in);
         gate.resumedInTime = in.bool();
         String first = in.text();
-        gate.generation = first.equals(OF_NAMESPACE) ? SnapshotFormat.readNumber(in) : 0;
+        boolean isStill = first.equals(OF_STILL_NAMESPACE);
+        gate.generation = isStill || first.equals(OF_NAMESPACE) ? SnapshotFormat.readNumber(in) : 0;
+        gate.stillAt = isStill ? SnapshotFormat.readNumber(in) : RUNNING;
         String stage = gate.generation == 0 ? first : in.text();
         gate.stage = Arrays.stream(Stage.values())
                 .filter(each -> each.name().equals(stage))

@@ -137,15 +137,18 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
         if (gate.arrivingGeneration() != generation) {
             requireRoomFor(largestItemBytes);
         }
-        if (gate.beginNamespace(attempt, generation, generation > 0 && namespaces.find(generation) == null)) {
+        long stillAt = loader.host().rules().stopsClockInNamespaceRestores() ? namespaces.clocks.now : Gate.RUNNING;
+        if (gate.beginNamespace(attempt, generation, generation > 0 && namespaces.find(generation) == null, stillAt)) {
             namespaces.seal(generation);
         }
     }
 
     private void finish(long attempt) {
         long arrived = gate.arrivingGeneration();
+        long stillAt = gate.stillAt();
         gate.finishRestore(attempt, loader.host().rules());
         if (arrived != 0) {
+            loader.startClock(arrived, stillAt);
             loader.namespaces().unseal(arrived);
             hook.forgetWhatIsDue();
         }
@@ -162,7 +165,7 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
                         number,
                         bytes,
                         complete,
-                        batch -> loader.load(batch, gate.arrivingGeneration()),
+                        batch -> loader.load(batch, gate.arrivingGeneration(), gate.stillAt()),
                         loader.host().rules());
             case PUT_OFF -> throw new Refusal(Status.LATER, "the replicas have yet to set room aside");
             case REFUSED -> throw noRoom();

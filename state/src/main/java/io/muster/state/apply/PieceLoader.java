@@ -20,10 +20,12 @@ import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
+import io.muster.state.namespace.Alarm;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
+import io.muster.state.namespace.Waits;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
@@ -33,6 +35,7 @@ import io.muster.state.records.SavedTurns;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +65,10 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
     }
 
     /** Unless {@code into} is 0, all goes into that generation, and nothing else in the group changes but its numbers. */
-    void load(byte[] batch, long into) {
+    void load(byte[] batch, long into, long stillAt) {
         ByteReader piece = new ByteReader(batch);
+        long now = namespaces.clocks.now;
+        namespaces.clocks.now = stillAt == Gate.RUNNING ? now : stillAt;
         try {
             for (ByteReader in = new ByteReader(batch); in.hasMore(); ) {
                 int slot = in.upTo(Slots.DIRECTORY);
@@ -80,8 +85,31 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                     ? e
                     : new MalformedException("loading threw " + e.getClass().getName());
         } finally {
+            namespaces.clocks.now = now;
             host.letGo();
         }
+    }
+
+    /** All was loaded as of one instant, and from there moves on to the present. */
+    void startClock(long generation, long stillAt) {
+        long shift = namespaces.clocks.now - stillAt;
+        if (stillAt == Gate.RUNNING || shift == 0 || namespaces.find(generation) == null) {
+            return;
+        }
+        NamespaceState space = namespaces.change(generation);
+        for (Waits waits : List.copyOf(space.room.byObject())) {
+            host.change(space, waits.key, waits.object, Replies.NONE, context -> {
+                Alarm timer = waits.timer;
+                if (timer != null) {
+                    waits.object.live.shiftTimes(shift);
+                    context.wakeAt(timer.time + shift);
+                }
+                waits.waiters().stream()
+                        .filter(waiter -> waiter.time != GroupClocks.NEVER)
+                        .forEach(waiter -> space.room.setLimit(waiter, waiter.time + shift));
+            });
+        }
+        host.letGo();
     }
 
     private void load(int slot, int slots, ByteReader in, long into) {
