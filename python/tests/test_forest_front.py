@@ -4,6 +4,7 @@ import mmap
 import os
 import pickle
 import re
+import shutil
 import threading
 import uuid
 
@@ -412,7 +413,9 @@ def test_many_rows_predictions_out_of_bag_stay_out_of_the_drivers_memory(run, la
     with on_threads(storage=tmp_path if has_storage else None) as night:
         forest.set_params(run=night).fit(lake, "y")
     assert (forest.oob_score_, "oob_prediction_" in vars(forest)) == (score, not has_storage)
-    assert hasattr(pickle.loads(pickle.dumps(forest)), "oob_prediction_") != has_storage
+    for working_files in tmp_path.glob("muster-*"):  # As the advised lifecycle rule would.
+        shutil.rmtree(working_files)
+    assert pickle.loads(pickle.dumps(forest)).oob_prediction_.tobytes() == expected.tobytes()
     assert (forest.oob_prediction_.tobytes(), hasattr(forest, "oob_decision_function_")) == (expected.tobytes(), False)
     owner = forest.oob_prediction_
     while isinstance(owner, numpy.ndarray):

@@ -5,18 +5,28 @@ from __future__ import annotations
 import pickle
 from typing import Any
 
-import pyarrow
-
 _CODEC = "zstd"
 
 
 class Compressed(list[Any]):
-    """A list whose pickle is compressed."""
+    """A list that travels compressed, in a result or in a pickle of terms."""
 
     def __reduce__(self) -> Any:
         pickled = pickle.dumps(list(self), pickle.HIGHEST_PROTOCOL)
-        return _expanded, (pyarrow.compress(pickled, _CODEC, asbytes=True), len(pickled))
+        return _unpickled, (compressed(pickled), len(pickled))
 
 
-def _expanded(data: bytes, size: int) -> Compressed:
-    return Compressed(pickle.loads(pyarrow.decompress(data, size, _CODEC)))
+def compressed(data: bytes) -> bytes:
+    import pyarrow
+
+    return bytes(pyarrow.compress(data, _CODEC, asbytes=True))
+
+
+def expanded(data: bytes | memoryview, size: int) -> bytes:
+    import pyarrow
+
+    return bytes(pyarrow.decompress(data, size, _CODEC))
+
+
+def _unpickled(data: bytes, size: int) -> Compressed:
+    return Compressed(pickle.loads(expanded(data, size)))

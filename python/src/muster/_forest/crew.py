@@ -3,18 +3,21 @@
 from __future__ import annotations
 
 import importlib
-import pickle
 import zlib
+from collections import deque
 from collections.abc import Iterable, Iterator
+from concurrent.futures import Future
 from functools import partial
 from typing import Any, Callable, NamedTuple, TypeVar
 
-import cloudpickle
-
 from .._errors import OutcomeUnknownError, Status
 from .._fleet.local import LocalFleet
+from .._run.inert import gives_plain_data
 from .._run.reuse import PureFunction
 from .._run.run import Run
+from . import plain
+from .losses import MOST_LOSSES, warn_of
+from .shelf import LostError
 
 T = TypeVar("T")
 
@@ -40,18 +43,13 @@ class Crew(NamedTuple):
         return min(len(fleet.processes), fleet.cores) if isinstance(fleet, LocalFleet) else 0
 
     def map(self, function: Callable[[Any, Any], T], common: object, items: Iterable[Any]) -> Iterator[T]:
-        """Calls `function(common, item)` for each item, and sends `common` only once.
+        """Calls `function(common, item)` for each item, and sends `common` only once. It must give plain data.
 
         A later driver reuses the results, so `common` or the item must pin the contents of any file that is read.
         """
         if self.run is None:
             return map(partial(function, common), items)
-        shared = self.run.share(common)
-        try:
-            results = self.run.executor.map(partial(_Compressing(function), shared), items)
-        finally:
-            self.run._unshare(shared)
-        return (pickle.loads(zlib.decompress(result)) for result in results)
+        return _results_on(self.run, _Compressing(function), common, items)
 
     def prepare(self, most_workers: int, function: Callable[..., object], *arguments: object) -> None:
         """Importing and compiling take a worker seconds, in which the driver can prepare and send the data."""
@@ -60,6 +58,32 @@ class Crew(NamedTuple):
                 self.run.executor.submit(function, *arguments)
 
 
+def _results_on(run: Run, function: Callable[[Any, Any], bytes], common: object, items: Iterable[Any]) -> Iterator[Any]:
+    """If a result or the common value is lost, only the calls that have failed by that are made again."""
+
+    def submit(earlier: Iterable[tuple[Any, Future[bytes] | None]]) -> deque[tuple[Any, Future[bytes]]]:
+        shared = run.share(common)
+        try:
+            return deque((item, call or run.executor.submit(function, shared, item)) for item, call in earlier)
+        finally:
+            run._unshare(shared)
+
+    calls, losses = submit((item, None) for item in items), 0
+    try:
+        while calls:
+            if isinstance(error := calls[0][1].exception(), LostError) and (losses := losses + 1) < MOST_LOSSES:
+                warn_of(error)
+                # It waits for them all. The common value is then freed, and so is stored anew.
+                calls = submit([(item, None if isinstance(own.exception(), LostError) else own) for item, own in calls])
+            else:
+                yield plain.loads(zlib.decompress(calls.popleft()[1].result()))
+                losses = 0
+    finally:
+        for _, call in reversed(calls):
+            call.cancel()
+
+
+@gives_plain_data
 def import_module(name: str) -> None:
     importlib.import_module(name)
 
@@ -69,6 +93,7 @@ def has_no_answer(error: BaseException) -> bool:
     return isinstance(error, OutcomeUnknownError) and error.status is Status.NO_ANSWER
 
 
+@gives_plain_data
 class _Compressing(PureFunction):
     """Compresses a function's result, since a tree with many classes is mostly zeros."""
 
@@ -77,4 +102,4 @@ class _Compressing(PureFunction):
         self.__qualname__ = function.__qualname__  # Workers foresee a call's time by its function's name.
 
     def __call__(self, *arguments: object) -> bytes:
-        return zlib.compress(cloudpickle.dumps(self._function(*arguments)), level=1)
+        return zlib.compress(plain.dumps(self._function(*arguments)), level=1)

@@ -28,6 +28,7 @@ from .._run.storage import is_own, mark_of
 from .._run.threads import map_on_threads
 from .crew import Crew, has_no_answer
 from .holders import OVER, do_as_holder, levels_of, results_after_merging
+from .losses import Lasting
 from .rows import THREADS
 from .shelf import LostError, Parcel, Place, SharedShelf, new_folder
 from .shifts import (
@@ -79,6 +80,9 @@ class Job(Staff):
         #: Is given each of those once, before its turn.
         self.on_early_result: Callable[[Parcel], object] | None = None
         self._early_keys: set[str] = set()
+        #: Each loss of a working file begins another, in which the stages have new names.
+        self._round = 0
+        self._lasting: Lasting | None = None
 
     def __enter__(self) -> Job:
         self._run.executor._require_open()
@@ -109,6 +113,10 @@ class Job(Staff):
                     self.shelf.clear()
                 if isinstance(error, (MusterError, LostError)):  # As its futures would have said.
                     raise refusal from error
+            elif isinstance(error, LostError) and Lasting.are_in(self.map) and self._can_carry_on():
+                self._run.executor._require_latest()
+                self._dismiss()
+                self._begin_round(self._round + 1)
             elif error is None or isinstance(error, LostError) or not may_pass:
                 self._end()
             else:
@@ -132,10 +140,19 @@ class Job(Staff):
         patiently(self._run._board.leftovers.set, key or self._claim[1], entry)
 
     def shelve(self, terms: object) -> Parcel:
-        return self._transfers.put(terms)
+        return self._transfers.put_terms(terms)
 
     def parcels(self, stage: Stage) -> Iterator[Parcel]:
+        stage = stage._replace(name=self.named(stage.name))
         return self._of_holders(stage) if stage.is_over_bundles else self._of_tasks(stage)
+
+    def named(self, stage: str) -> str:
+        return f"{stage}~{self._round}" if self._round else stage
+
+    def lasting(self, key: str, count: int, make: Callable[[Sequence[int]], Iterator[Parcel]]) -> Iterator[Parcel]:
+        self._lasting = lasting = Lasting(self.map, self.shelf, self._round, key, count)
+        yield from lasting.together_with(make(lasting.lacking) if lasting.lacking else iter(()))
+        self._lasting = None
 
     def _of_holders(self, stage: Stage) -> Iterator[Parcel]:
         count, has_holders = len(stage.items), len(stage.items) == self._bundles
@@ -239,10 +256,18 @@ class Job(Staff):
             return False
         self._use(place, record[1], entry[2])
         can_reach = not self.place.is_temporary or Crew(self._run).local_cores > 0
+        self._round = record[2]
         if can_reach and self.shelf.is_intact():
+            return True
+        if not place.is_temporary and Lasting.are_in(self.map):
+            self._begin_round(self._round + 1)
             return True
         self._end()
         return False
+
+    def _can_carry_on(self) -> bool:
+        """After a loss. A temporary folder that is gone has taken everything along."""
+        return not self.place.is_temporary or self.shelf.is_intact()
 
     def _create(self) -> None:
         run, number = self._run, uuid.uuid4().hex[:12]  # A set is done only once, and an equal forest may follow.
@@ -250,8 +275,12 @@ class Job(Staff):
         folder = new_folder(mark_of(self.client)) if is_temporary else run._folder and f"{run._folder}-forest-{number}"
         self._use(place := Place(f"run/forest/{number}", folder, is_temporary), Crew(run).expected_size, [place.name])
         self.own_maps(place.maps_of_shelf)
+        self._begin_round(0)
+
+    def _begin_round(self, number: int) -> None:
+        self._round = number
         self.shelf.prepare()
-        patiently(self.map.set, RECORD, [list(self.place), self.size])
+        patiently(self.map.set, RECORD, [list(self.place), self.size, number])
 
     def _use(self, place: Place, size: int, maps: list[str]) -> None:
         """The first driver's size stays, since the tasks were cut by it."""
@@ -260,6 +289,8 @@ class Job(Staff):
         self._transfers = Transfers(self.shelf, FIRST_PATIENCE_SECONDS)
 
     def _give(self, order: Order, terms: object) -> None:
+        if self._lasting is not None:
+            self._lasting.note(order)
         patiently(self.map.set, order.name, self.shelve(terms))
         if self._summons is None:
             self._summons, self._orders = Summons(self.place, uuid.uuid4().hex[:12], self.memory), 0
@@ -292,7 +323,7 @@ class Job(Staff):
         after = order.key_of(read - 1) if read else f"{order.name}:"
         keys = patiently(self.map.keys, after, _RESULTS_AT_ONCE) if read < order.results else []
         keys = [key for key in keys if key.startswith(f"{order.name}:")]
-        self.on_results(read + len(keys))
+        self.on_results(read + len(keys) + (len(self._lasting.kept) if self._lasting else 0))
         count = sum(key == order.key_of(task) for task, key in enumerate(keys, read))
         if self.on_early_result and not count and (early := [key for key in keys if key not in self._early_keys]):
             self._early_keys.update(early)

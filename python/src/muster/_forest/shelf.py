@@ -26,6 +26,7 @@ from .._run.board import patiently
 from .._run.pickling import digest_of
 from .._run.threads import Threads, map_on_threads, settle
 from .._storage import LostError as LostError
+from . import plain
 
 #: What stands for a value on a shelf. Between processes it is `NAME:DIGEST`, or a small value's own bytes.
 Parcel = Any
@@ -49,10 +50,17 @@ class Shelf:
     requests_at_once = 1
 
     def put(self, value: object, apart: bool = False) -> Parcel:
-        """`apart` keeps even a small value out of its parcel, for when the store or the driver has very many."""
+        """Of plain data. `apart` keeps even a small value out of its parcel, for when there are very many."""
         return value
 
     def get(self, parcel: Parcel) -> Any:
+        return parcel
+
+    def put_terms(self, terms: object) -> Parcel:
+        """They may name code, so only a worker may get them."""
+        return terms
+
+    def get_terms(self, parcel: Parcel) -> Any:
         return parcel
 
     def get_all(self, parcels: Sequence[Parcel]) -> Iterator[Any]:
@@ -63,11 +71,19 @@ class SharedShelf(Shelf):
     requests_at_once = 6
 
     def put(self, value: object, apart: bool = False) -> Parcel:
-        pickled = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-        return pickled if len(pickled) < _LARGE_BYTES and not apart else f"{self.write(pickled)}:{digest_of(pickled)}"
+        return self._parcel_of(plain.dumps(value), apart)
 
     def get(self, parcel: Parcel) -> Any:
+        return plain.loads(parcel if isinstance(parcel, bytes) else self.checked(parcel))
+
+    def put_terms(self, terms: object) -> Parcel:
+        return self._parcel_of(pickle.dumps(terms, pickle.HIGHEST_PROTOCOL), apart=False)
+
+    def get_terms(self, parcel: Parcel) -> Any:
         return pickle.loads(parcel if isinstance(parcel, bytes) else self.checked(parcel))
+
+    def _parcel_of(self, data: bytes, apart: bool) -> Parcel:
+        return data if len(data) < _LARGE_BYTES and not apart else f"{self.write(data)}:{digest_of(data)}"
 
     def checked(self, parcel: str) -> bytes:
         name, _, digest = parcel.partition(":")
@@ -179,11 +195,15 @@ class StorageShelf(SharedShelf):
             (storage.place_of(self.folder, "hasty") / name).remove()
 
     def copied(self, parcels: Sequence[str]) -> StorageShelf:
-        """A shelf that outlives this one."""
-        kept = StorageShelf(f"{self.folder}-trees")
+        """A shelf that outlives this one. A lifecycle rule may delete the folders that begin with `muster-`."""
+        url, _, own = self.folder.rpartition("/")
+        kept = StorageShelf(f"{url}/model-of-{own}")
         here, there = storage.place_of(self.folder), storage.place_of(kept.folder)
         names = [parcel.partition(":")[0] for parcel in parcels]
-        map_on_threads("muster-forest", _COPIES_AT_ONCE, lambda name: (here / name).copy_to(there / name), names)
+        try:
+            map_on_threads("muster-forest", _COPIES_AT_ONCE, lambda name: (here / name).copy_to(there / name), names)
+        except FileNotFoundError as error:
+            raise LostError(f"one of the forest's files is gone from storage: {error}") from None
         return kept
 
     def prepare(self) -> None:

@@ -14,6 +14,7 @@ from .._client import Client
 from .._handle import Blocking
 from .._objects import Value
 from .._run.board import patiently
+from .._run.inert import gives_plain_data
 from .._run.serving import MARGIN
 from .._tasks import Task, Tasks
 from .shelf import LostError, Place, StorageShelf
@@ -62,13 +63,18 @@ class Order(NamedTuple):
         return client.tasks(f"{place.name}/{self.name}", self.results, duplicates=self.duplicates, limit=limit)
 
     def key_of(self, result: int) -> str:
-        """In the job's map. The keys sort as the numbers do."""
-        return f"{self.name}:{result:09}"
+        return key_of(self.name, result)
 
     def key_of_page(self, page: int) -> str:
         return f"{self.name}/items-{page}"
 
 
+def key_of(order: str, result: int) -> str:
+    """In the job's map. The keys sort as the numbers do."""
+    return f"{order}:{result:09}"
+
+
+@gives_plain_data
 def work(summons: Summons, seat: int, first_order: int) -> None:
     shift, number = Shift(summons, seat), first_order
     try:
@@ -113,7 +119,7 @@ class Shift:
     def posted(self, key: str) -> Any:
         if (parcel := patiently(self.map.get, key)) is None:
             raise LostError("the forest has ended")
-        return self.desk.shelf.get(parcel)
+        return self.desk.shelf.get_terms(parcel)
 
     @contextmanager
     def repeating_late_requests(self) -> Iterator[None]:

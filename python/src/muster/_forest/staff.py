@@ -41,7 +41,7 @@ class Desk:
         """For terms that several stages share. They stay whatever their size, as a stage's own do."""
         if (value := self.held(parcel)) is None:
             with self._changing:
-                self._held[parcel] = (value := self.shelf.get(parcel)), 0
+                self._held[parcel] = (value := self.shelf.get_terms(parcel)), 0
         return value
 
     def drop(self, key: object) -> None:
@@ -100,11 +100,15 @@ class Staff:
 
     def shelve(self, terms: object) -> Parcel:
         """For what all tasks wait for."""
-        return self.shelf.put(terms)
+        return self.shelf.put_terms(terms)
 
     def parcels(self, stage: Stage) -> Iterator[Parcel]:
         """The tasks' results in their order, as they come. They stay on the shelf."""
         raise NotImplementedError
+
+    def lasting(self, key: str, count: int, make: Callable[[Sequence[int]], Iterator[Parcel]]) -> Iterator[Parcel]:
+        """So many results, which no loss of other files undoes. `make` gives those with the numbers that it gets."""
+        return make(range(count))
 
     def results(self, stage: Stage) -> Iterator[Any]:
         return self.shelf.get_all(list(self.parcels(stage)))

@@ -45,6 +45,13 @@ class Tree(NamedTuple):
         cells.add_up_parents(self.splits[:, LEFT_CHILD].copy(), sums)
         return sums
 
+    def check(self, features: int) -> None:
+        """Loops follow a tree's numbers unchecked, so the driver refuses any that lead outside the tree or the row."""
+        columns, _, _, lefts = self.splits.T
+        is_inside = (numpy.arange(len(lefts)) < lefts) & (lefts < len(lefts) - 1) & (columns < features)
+        if not numpy.where(columns < 0, lefts < 0, is_inside).all():
+            raise ValueError("a worker's tree names a node or a feature that does not exist")
+
     def predict(self, binning: Binning, bins: Array, rows: Array) -> Array:
         """For the rows with those numbers."""
         predictions: Array = binning.describe(self.sums)[1].take(leaves_of(self.splits, binning, bins, rows), 0)

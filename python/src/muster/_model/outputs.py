@@ -85,8 +85,7 @@ def predict_to(forest: Forest, run: Run | None, threads: int, source: object, fo
     writer = _Writer(url, output.drafts, kept, names, None if classes is None else pyarrow.array(classes))
     try:
         output.claim()
-        with over.staffed():
-            drafts = _of_one_schema(over, writer)
+        drafts = over.staffed(lambda: _of_one_schema(over, writer))
         output.publish(drafts)
     finally:
         output.clear(output.drafts)

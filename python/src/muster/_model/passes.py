@@ -14,6 +14,7 @@ import numpy
 
 from .._categories.misses import Misses, Noted, warn_of_misses
 from .._forest.files import piece_bytes_for
+from .._forest.losses import despite_losses
 from .._forest.rows import Array
 from .._forest.shelf import Parcel
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
@@ -60,8 +61,12 @@ class Pass:
         self._task_bytes = max(1, _MOST_WORK_OF_A_TASK // forest.outline.tree_count)
         self.pieces = open_settled(source, self._table, min(piece_bytes_for(self._memory), self._task_bytes))
 
+    def staffed(self, work: Callable[[], T]) -> T:
+        """It does the work again if a working file is lost."""
+        return despite_losses(self._staffed()(work))
+
     @contextmanager
-    def staffed(self) -> Iterator[None]:
+    def _staffed(self) -> Iterator[None]:
         """No later driver carries on with the job, since only reading the files shows what they hold by then."""
         self._staff: Staff
         self._model_bytes = 0

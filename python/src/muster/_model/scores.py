@@ -42,8 +42,7 @@ def score(forest: Forest, run: Run | None, threads: int, source: object, label: 
     classes = forest.outline.classes
     over = Pass(forest, run, threads, source, Table(label, weight, classes is not None, ()))
     finish: Any = _errors if classes is None else partial(_hits, _as_labels(classes, label))
-    with over.staffed():
-        sums = [each for piece in over.results(finish) for each in piece]
+    sums = [each for piece in over.staffed(lambda: over.results(finish)) for each in piece]
     if not (total := math.fsum(each.weight for each in sums)):
         raise ValueError("all sample weights are zero")
     if classes is None:

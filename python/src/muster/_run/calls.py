@@ -30,6 +30,8 @@ class Call:
     digest = ""
     #: As in its `Order`.
     question = ""
+    #: Whether its function is marked as giving plain data.
+    is_plain = False
 
     def __init__(self, function: str, is_pure: bool, setting: str, made: Pickle) -> None:
         #: Its name, a colon, and the line that tells it from namesakes such as lambdas.

@@ -106,7 +106,7 @@ class Collector:
         if call.question:
             self._inheritance.refuse_for(call, verdict=False if isinstance(outcome, Outcome) else None)
         if isinstance(outcome, Outcome):
-            return self._results.load(self._driver, outcome)
+            return self._results.load(self._driver, outcome, call.is_plain)
         if outcome != "cancelled":
             return Ending(failure=self._error_for(outcome, call) if isinstance(outcome, str) else outcome)
         if self._ledger.decide_to_cancel(call):  # Its caller may never have heard the answer.

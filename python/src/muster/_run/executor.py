@@ -20,6 +20,7 @@ from .code import Code, Imports, current_folders
 from .collector import Collector
 from .data import Inputs
 from .dispatch import Dispatch
+from .inert import is_marked
 from .inheritance import Inheritance
 from .intake import Intake
 from .messages import Setting
@@ -153,6 +154,7 @@ class Executor(concurrent.futures.Executor):
             self._inputs.store.require_fitting(made.data)
         setting, key = self._present_setting()
         call = Call(*_identity_of(function), key, made)
+        call.is_plain = is_marked(function)
         if self._inheritance.by_digest:
             call.digest = setting.digest_of_call(made.parts)
         return call

@@ -79,7 +79,8 @@ class Inheritance:
             if is_unchanged is None:
                 self._reserved[call], call.question = inherited, inherited.outcome.code
                 return None
-            ending = self._results.load(inherited.estate.kept.driver, inherited.outcome) if is_unchanged else None
+            driver = inherited.estate.kept.driver
+            ending = self._results.load(driver, inherited.outcome, call.is_plain) if is_unchanged else None
             is_used = ending is not None and ending.failure is None
             self._release(inherited, is_used)
             if is_used:

@@ -7,6 +7,7 @@ import pickle
 from typing import Any, NamedTuple
 
 from .._release import RELEASE
+from .inert import data_in
 from .pickling import Parts, digest_of
 from .versions import release_of
 
@@ -76,6 +77,6 @@ def pack(message: tuple[Any, ...]) -> bytes:
 
 def unpack(packed: bytes) -> tuple[Any, ...] | str:
     """Returns the fields, or else the other release that has sent them."""
-    fields: tuple[Any, ...] = pickle.loads(packed)
+    fields: tuple[Any, ...] = data_in(packed)
     release = release_of(fields[0])
     return fields if release == RELEASE else release

@@ -9,6 +9,7 @@ from typing import Any, Callable
 from .board import Board, patiently
 from .calls import Ending
 from .data import Store
+from .inert import data_in, error_in
 from .messages import Outcome
 from .pickling import Classes, Loader, size_of
 
@@ -55,10 +56,14 @@ class Results:
         self.kept_bytes = 0
         self._keeping = threading.Lock()
 
-    def load(self, driver: int, outcome: Outcome) -> Ending:
+    def load(self, driver: int, outcome: Outcome, is_plain: bool = False) -> Ending:
         try:
             store = self.store_of(driver, outcome)
-            value = Loader(self._classes, store.read).load(outcome.pickled)
+            if is_plain:
+                stream = part if isinstance(part := outcome.pickled[0], bytes) else store.read(*part)
+                value = data_in(stream) if outcome.traceback is None else error_in(stream, outcome.traceback)
+            else:
+                value = Loader(self._classes, store.read).load(outcome.pickled)
             if outcome.traceback is None:
                 return Ending(value)
             failure = value if isinstance(value, BaseException) else RuntimeError(f"the call raised {value!r}")

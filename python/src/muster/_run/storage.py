@@ -35,6 +35,7 @@ def folder_in(url: str, client: Client) -> str:
 
 
 def place_of(folder: str, patience: Patience = "full") -> Place:
+    """Its name is no part of the user's URL, in which the path need not come last."""
     url, _, name = folder.rpartition("/")
     return Place.of(url or "/", patience) / name
 

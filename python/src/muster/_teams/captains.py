@@ -199,7 +199,7 @@ class _Captain:
         return has_others and 2 * patiently(self._board.finished.count) <= self._layout.moving
 
     def _post(self, step: Step, terms: object, packs: Sequence[Pack]) -> None:
-        patiently(self._notes.set, step.key("terms"), self._board.shelf.put(terms))
+        patiently(self._notes.set, step.key("terms"), self._board.shelf.put_terms(terms))
         self._put(step, range(step.parties), packs)
         patiently(self._notes.set, step.key("posted"), True)
 

@@ -40,12 +40,12 @@ class Chores:
         if (terms := found.get(step.key("terms"))) is None:
             return
         if step.kind == COUNT:
-            census, window = self._board.shelf.get(terms)
+            census, window = self._board.shelf.get_terms(terms)
             sums = self.shares.use(party, partial(census.sums_in, self._plan.binning))[window]
         elif step.key(party) not in found:
             self._count_attempt(step, party)
             if step.kind == MOVE:
-                self._move(step, party, self._board.shelf.get(terms))
+                self._move(step, party, self._board.shelf.get_terms(terms))
             else:
                 self._grow(step, party, pickle.loads(item[-1]))
         name, seconds = f"{step.kind}-{step.number}", time.monotonic() - start

@@ -37,7 +37,7 @@ def grow_in_teams(staff: Staff, digest: str, binning: Binning, parts: Sequence[P
         return grow_alone(staff.desk, plan)
     assert isinstance(staff, Job)
     staff.require_room(min(layout.moving, len(plan.batches)) * layout.group * rows * record_of(binning).itemsize // 2)
-    name, seats = f"teams-{digest}-{'-'.join(map(str, layout))}", layout.places * layout.holders
+    name, seats = staff.named(f"teams-{digest}-{'-'.join(map(str, layout))}"), layout.places * layout.holders
     board = Board(staff.client, staff.place, order := Order(name, len(binning.recipe.seeds), seats, take_part))
     staff.own_maps([board.notes(batch).name for batch in plan.batches])
     if not patiently(staff.map.get, name):  # No driver has given the order yet, so no worker has taken anything.

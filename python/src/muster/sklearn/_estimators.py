@@ -6,7 +6,7 @@ import copy
 import logging
 import math
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import BrokenExecutor
 from numbers import Integral
 from typing import Any, ClassVar
@@ -29,7 +29,7 @@ from .._run.run import Run
 from ._class_weights import check_class_weight
 from ._out_of_bag import ScoredOutOfBag
 from ._serving import ScoringFiles, Serving, decoded, names_of
-from ._training import Training
+from ._training import Training, train
 from ._trees import compressed
 from ._warm_start import Earlier
 
@@ -185,7 +185,9 @@ class _Forest(ScoredOutOfBag, Serving):
             "random_state": None,
             "oob_score": bool(self.oob_score),
         }
-        with Training(self.run, seeds, (self._plain.__name__, parameters)) as training, training.progress:
+        X = list(X) if isinstance(X, Iterator) else X
+
+        def steps(training: Training) -> None:
             if isinstance(y, str):
                 summary, texts = self._read(training, earlier, X, y, sample_weight, features, exclude)
             else:
@@ -214,6 +216,8 @@ class _Forest(ScoredOutOfBag, Serving):
             self._sampled = sampling, earlier.seeds_by_sampling(sampling).union(seeds)
             if self.oob_score:
                 self._score_out_of_bag(training.out_of_bag(earlier.sampled(sampling, own_classes), trees), own_classes)
+
+        train(self.run, seeds, (self._plain.__name__, parameters), steps)
 
     def _validate(
         self, earlier: Earlier, X: Any, y: Any, sample_weight: Any, features: Any, exclude: Any

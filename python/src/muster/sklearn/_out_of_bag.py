@@ -10,13 +10,18 @@ import numpy
 
 from .._forest.out_of_bag import OutOfBag
 from .._forest.rows import Array
+from .._storage import LostError
 
 
 class _InStorage(dict[str, Callable[[], Array]]):
-    """By attribute, what fetches it. A pickle goes without, since the storage may be gone by the time it is loaded."""
+    """By attribute, what fetches it. A pickle has the values, since the storage may be gone when it is loaded."""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return dict, ()
+        try:
+            return dict, ({name: partial(numpy.asarray, fetch()) for name, fetch in self.items()},)
+        except LostError as error:
+            warnings.warn(f"the pickle lacks the predictions out of bag: {error}", stacklevel=2)
+            return dict, ()
 
 
 class ScoredOutOfBag:

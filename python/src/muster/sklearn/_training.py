@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import hashlib
 import logging
 import math
@@ -11,7 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from functools import partial
 from itertools import chain
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Callable
 
 import numpy
 
@@ -21,6 +22,7 @@ from .._forest.edges import Edges
 from .._forest.front import Front, key_of
 from .._forest.harvest import BYTES_OF_A_LEAF, Harvest, most_leaves, warn_if_absurd
 from .._forest.job import Job
+from .._forest.losses import despite_losses
 from .._forest.out_of_bag import Forest, OutOfBag, Poll, Sums, score_in_parts, shelved
 from .._forest.recipe import Recipe
 from .._forest.rows import THREADS, Array, Lots, Rows, dense, joined
@@ -56,6 +58,19 @@ _OTHER_BYTES_OF_A_ROW = 13
 _CELLS_THAT_TELL_TABLES = 1 << 18
 #: Beyond so many cells for each that is stored, a sparse matrix's bins would take more room than it does, twice over.
 _MOST_CELLS_FOR_A_STORED_ONE = 16
+
+
+def train(run: Run | None, seeds: Sequence[int], parameters: object, steps: Callable[[Training], None]) -> None:
+    """It takes the steps again if a working file is lost. The finished trees stay."""
+    progress = FitProgress(len(seeds))
+
+    def attempt() -> None:
+        nonlocal progress
+        with Training(run, seeds, parameters) as training, training.progress:
+            progress = training.progress
+            steps(training)
+
+    despite_losses(attempt, lambda: progress.trees_done)
 
 
 class Training(ExitStack):
@@ -190,9 +205,11 @@ class Training(ExitStack):
             grown = self._on_local_cores().parcels(Stage("", _grow_whole, job, [[seed] for seed in seeds]))
         else:
             self._crew.prepare(len(seeds), import_module, _trees.__name__)
-            grown = self._crew.map(
-                _trees.grow_whole, _trees.WholeJob.of(self._recipe, self._held), self._batches(seeds)
-            )
+            job = _trees.WholeJob.of(self._recipe, self._held)
+            if self._run is not None:
+                sent = chain.from_iterable(self._crew.map(_trees.grow_whole_as_bytes, job, self._batches(seeds)))
+                return map(partial(_trees.from_bytes, self._recipe, self._held.features.shape[1]), sent)
+            grown = self._crew.map(_trees.grow_whole, job, self._batches(seeds))
         return chain.from_iterable(grown)
 
     def _cells_looked_at(self) -> float:
@@ -280,18 +297,20 @@ class Training(ExitStack):
     def _watched(self, binning: Binning) -> Iterator[Parcel]:
         if isinstance(staff := self._staff, Job):
             staff.on_results, staff.on_early_result = self.progress.reach, self._harvest.foresee
-        yield from self._grown(binning)
+        yield from staff.lasting(self._front.digest, len(self._recipe.seeds), partial(self._grown, binning))
         if isinstance(staff, Job):
             staff.on_early_result = None
 
-    def _grown(self, binning: Binning) -> Iterator[Parcel]:
-        """Both ways give the same trees."""
+    def _grown(self, binning: Binning, numbers: Sequence[int]) -> Iterator[Parcel]:
+        """The trees with those numbers. Both ways give the same."""
+        binning = copy.copy(binning)
+        binning.recipe = recipe = binning.recipe._replace(seeds=tuple(self._recipe.seeds[own] for own in numbers))
         if not self._fits(binning.row_bytes):
             from .._teams.leading import grow_in_teams
 
             return grow_in_teams(self._staff, self._front.digest, binning, self._parts)
-        terms = self._recipe, binning, self._summary.row_count, [part.binned for part in self._parts]
-        stage = Stage(f"trees-{self._front.digest}", grow_tree, terms, self._recipe.seeds, duplicates=True)
+        terms = recipe, binning, self._summary.row_count, [part.binned for part in self._parts]
+        stage = Stage(f"trees-{self._front.digest}", grow_tree, terms, recipe.seeds, duplicates=True)
         return self._staff.parcels(stage)
 
 

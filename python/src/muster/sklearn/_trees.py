@@ -75,6 +75,16 @@ def grow_whole(job: WholeJob, seeds: Sequence[int]) -> list[Any]:
     return trees
 
 
+def grow_whole_as_bytes(job: WholeJob, seeds: Sequence[int]) -> list[bytes]:
+    """For another process."""
+    return [as_plain(tree).to_bytes() for tree in grow_whole(job, seeds)]
+
+
+def from_bytes(recipe: Recipe, features: int, data: bytes) -> Any:
+    plain = PlainTree.from_bytes(data, features, recipe.classes or 1)
+    return _fitted(recipe, plain.seed, features, plain.depth, _nodes_of(plain), plain.values)
+
+
 def renumbered(tree: Any, numbers: Array, features: int) -> Any:
     """A copy for a table of so many features, among which its own have those numbers."""
     other, nodes = copy.copy(tree), as_plain(tree).nodes.copy()
@@ -193,10 +203,14 @@ def from_plain(forest: Any, features: int, plain: PlainTree) -> Any:
     """As a tree of that unfitted forest of scikit-learn's."""
     parameters = {name: getattr(forest, name) for name in forest.estimator_params}
     tree = type(forest.estimator)(**{**parameters, "random_state": plain.seed})
+    return _filled(tree, features, plain.depth, _nodes_of(plain), plain.values)
+
+
+def _nodes_of(plain: PlainTree) -> Array:
     nodes = numpy.zeros(len(plain.values), NODE_DTYPE)
     for name in FIELDS:
         nodes[name] = plain.nodes[name]
-    return _filled(tree, features, plain.depth, nodes, plain.values)
+    return nodes
 
 
 def compressed(X: Any) -> Any:
@@ -213,6 +227,7 @@ def from_bins(recipe: Recipe, binning: Binning, features: int, mean: Array, grow
     """`mean` is what a tree predicts that has drawn no row."""
     if not len(grown.leaves):
         return stump(recipe, grown.seed, features, mean)
+    grown.check(len(binning.gaps))
     grown = pruned(grown, binning)
     columns, last_left_bins, gaps_go_left, left_children = grown.splits.T
     is_leaf, sums = columns < 0, grown.sums
