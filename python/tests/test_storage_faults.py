@@ -143,3 +143,12 @@ def test_a_fit_returns_its_forest_though_its_files_cannot_be_deleted_until_the_r
     lab.proxy.fault_for = lambda _: None
     lab.night.close()
     assert not lab.direct.du(f"{lab.url}/scratch")
+
+
+def test_the_parts_that_a_dead_writer_has_uploaded_go_with_its_folder(lab):
+    bucket, prefix, _ = lab.direct.split_path(lab.url)
+    for key in "job/file", "job-other/file":
+        lab.direct.call_s3("create_multipart_upload", Bucket=bucket, Key=f"{prefix}/{key}")
+    Place.of(f"{lab.url}/job").remove_folder()
+    left = lab.direct.call_s3("list_multipart_uploads", Bucket=bucket, Prefix=prefix)["Uploads"]
+    assert [upload["Key"] for upload in left] == [f"{prefix}/job-other/file"]

@@ -22,7 +22,7 @@ from .._errors import DidNotHappenError, MusterError, Status, without_secrets
 from .._handle import Blocking
 from .._objects import Map
 from .._release import RELEASE
-from .._run.board import last_of_generation, patiently, quota_of, usage_of
+from .._run.board import last_of_generation, patiently, quota_of, usage_of, without_deadline
 from .._run.run import Run
 from .._run.storage import is_own, mark_of
 from .._run.threads import map_on_threads
@@ -66,7 +66,7 @@ class Job(Staff):
     _maps: list[str]
 
     def __init__(self, run: Run, description: object) -> None:
-        self._run, self.client, self.memory = run, run.client, run.worker_memory
+        self._run, self.client, self.memory = run, without_deadline(run.client), run.worker_memory
         self._digest = joblib.hash((RELEASE, description), "sha1")
         self._summons: Summons | None = None
         self._orders = 0

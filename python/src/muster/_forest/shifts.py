@@ -13,7 +13,7 @@ from .. import worker
 from .._client import Client
 from .._handle import Blocking
 from .._objects import Value
-from .._run.board import patiently
+from .._run.board import patiently, without_deadline
 from .._run.inert import gives_plain_data
 from .._run.serving import MARGIN
 from .._tasks import Task, Tasks
@@ -93,7 +93,7 @@ def work(summons: Summons, seat: int, first_order: int) -> None:
 
 class Shift:
     def __init__(self, summons: Summons, seat: int) -> None:
-        self.summons, self.seat, self.client = summons, seat, worker.client()
+        self.summons, self.seat, self.client = summons, seat, without_deadline(worker.client())
         self.map = self.client.map(summons.place.name)
         self._shelf = summons.place.shelf(self.client)
         self.desk, self.clock = Desk(self._shelf, summons.memory), Clock()

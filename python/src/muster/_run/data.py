@@ -12,6 +12,7 @@ from typing import Any, Callable
 from .._client import Client
 from .._errors import DidNotHappenError, Status
 from .._storage import LostError
+from .._storage.places import MOST_BYTES_AT_ONCE
 from . import storage
 from .board import Board, capacity_of, last_of_generation, patiently, persistently, quota_of, without_deadline
 from .pickling import Parts, digest_of
@@ -124,7 +125,7 @@ def _listed(board: Board) -> Iterator[tuple[str, Any]]:
         after = list(entries)[-1]
 
 
-def delete_own(client: Client, folder: str, name: str | None = None) -> bool:
+def delete_own(client: Client, folder: str, name: str | None = None, size: int = 0) -> bool:
     """Deletes a folder or one of its files, unless it is another run's. Says whether nothing is left to do."""
     if not storage.is_own(folder, client) or "/" in (name or ""):
         return True
@@ -132,7 +133,9 @@ def delete_own(client: Client, folder: str, name: str | None = None) -> bool:
         if name is None:
             storage.place_of(folder, "until refused").remove_folder()
         else:  # Calls wait for this, and closing the run tries again.
-            (storage.place_of(folder, "hasty") / name).remove()
+            (file := storage.place_of(folder, "hasty") / name).remove()
+            if size > MOST_BYTES_AT_ONCE:
+                file.abort_uploads()
     except Exception as error:  # An earlier driver's storage may be out of reach for good.
         called = name or folder.rpartition("/")[2]
         logging.getLogger("muster").warning("The run's %s cannot be deleted: %r", called, error)
@@ -148,7 +151,7 @@ def _delete_all(board: Board, entries: Iterable[tuple[str, Any]]) -> None:
 
 
 def _delete(board: Board, name: str, size: int, folder: str | None) -> bool:
-    if folder and not delete_own(board.client, folder, name):
+    if folder and not delete_own(board.client, folder, name, size):
         return False
     for start in range(0, 0 if folder else size, _PART_BYTES):
         patiently(board.part(name, start // _PART_BYTES).delete)

@@ -21,7 +21,7 @@ Details = dict[str, Any]
 
 WILDCARD = re.compile(r"[*?[]")
 #: More is moved in several requests, so that it is never all copied, nor all repeated.
-_MOST_BYTES_AT_ONCE = 32 << 20
+MOST_BYTES_AT_ONCE = 32 << 20
 _DELETED_BY_ONE_REQUEST, _DELETES_AT_ONCE = 1000, 16
 #: Others may be writing or deleting there meanwhile.
 _MOST_SWEEPS = 20
@@ -81,7 +81,7 @@ class Place(NamedTuple):
 
     def read(self, size: int | None = None) -> bytes:
         """All of it. If its size is known, a silent store is given up sooner."""
-        options = self.system.for_one_request if (size or 0) <= _MOST_BYTES_AT_ONCE else {}
+        options = self.system.for_one_request if (size or 0) <= MOST_BYTES_AT_ONCE else {}
 
         def request() -> bytes:
             data = bytes(self.system.ask("cat_file", self.path, size=size, **options))
@@ -122,18 +122,18 @@ class Place(NamedTuple):
 
     def read_into(self, room: memoryview) -> None:
         """The file's first bytes, with no second copy of them all."""
-        for start in range(0, len(room), _MOST_BYTES_AT_ONCE):
-            data = self.read_range(start, min(len(room), start + _MOST_BYTES_AT_ONCE))
+        for start in range(0, len(room), MOST_BYTES_AT_ONCE):
+            data = self.read_range(start, min(len(room), start + MOST_BYTES_AT_ONCE))
             room[start : start + len(data)] = data
 
     def write(self, data: bytes | memoryview) -> None:
         """A failure may leave the file cut short."""
         view = memoryview(data).cast("B") if len(data) else memoryview(b"")
-        if self.system.takes_whole_files and len(view) <= _MOST_BYTES_AT_ONCE:
+        if self.system.takes_whole_files and len(view) <= MOST_BYTES_AT_ONCE:
             self._ask("writing", "pipe_file", data if isinstance(data, bytes) else bytes(view), size=len(view))
         else:
-            starts = range(0, len(view), _MOST_BYTES_AT_ONCE)
-            self.write_parts(lambda: (view[start : start + _MOST_BYTES_AT_ONCE] for start in starts))
+            starts = range(0, len(view), MOST_BYTES_AT_ONCE)
+            self.write_parts(lambda: (view[start : start + MOST_BYTES_AT_ONCE] for start in starts))
 
     def write_parts(self, parts: Callable[[], Iterable[Any]]) -> None:
         """Each attempt asks for the parts afresh."""
@@ -173,6 +173,7 @@ class Place(NamedTuple):
 
     def remove_folder(self) -> None:
         """With all that it holds. It looks again, since S3 tells of a key that it has kept only in small print."""
+        (self / "").abort_uploads()
         for sweep in range(_MOST_SWEEPS):
             with suppress(FileNotFoundError):
                 if self.system.has_buckets:
@@ -188,6 +189,16 @@ class Place(NamedTuple):
                         (Place.remove_folder if entry["type"] == "directory" else Place.remove)(self.at(entry["name"]))
                     self._ask("deleting", "rmdir")
         raise OSError(f"{self.path} still holds files, though they were deleted {_MOST_SWEEPS} times")
+
+    def abort_uploads(self) -> None:
+        """Of the paths that begin so. A writer that dies leaves its parts in S3, where no listing shows them."""
+        if self.system.is_s3:
+            with suppress(Exception):  # A role may lack the right, and a lifecycle rule can do it instead.
+                bucket, _, prefix = self.path.partition("/")
+                found = self.system.ask("call_s3", "list_multipart_uploads", Bucket=bucket, Prefix=prefix)
+                for own in (own for own in found.get("Uploads", ()) if own["Key"].startswith(prefix)):
+                    upload = {"Bucket": bucket, "Key": own["Key"], "UploadId": own["UploadId"]}
+                    self.system.ask("call_s3", "abort_multipart_upload", **upload)
 
     def sync(self) -> None:
         if self.system.is_local:

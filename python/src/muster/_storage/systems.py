@@ -86,6 +86,7 @@ class System:
             #: Such a store needs no folders, and would make the bucket instead. Its driver splits that off each path.
             self.has_buckets = hasattr(_chain_of(files)[-1], "split_path")
             self.takes_whole_files = self._store is not None and self.has_buckets
+            self.is_s3 = self._store is not None and "s3" in files.protocol
             self.for_one_request = _for_one_request(files.__class__)
         return self._path
 
