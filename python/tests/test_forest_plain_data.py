@@ -3,9 +3,11 @@
 import json
 import os
 import pickle
+import sys
 from collections import Counter
 from fractions import Fraction
 
+import fsspec
 import numpy
 import pyarrow
 import pytest
@@ -13,10 +15,12 @@ from drawn_forests import nodes_of, on_threads
 from fitted_models import FEATURES, sales
 
 import muster
-from muster._forest import plain, shifts, table
+from muster._forest import files, plain, shifts, table
 from muster._forest.compressed import Compressed
 from muster._forest.front import Part
-from muster._run import attempts, inert
+from muster._lake import Piece
+from muster._lake.listing import files_in
+from muster._run import attempts, inert, storage
 from muster._storage import LostError
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor
 
@@ -142,3 +146,34 @@ def test_a_tree_that_leads_outside_itself_is_refused(monkeypatch, column, value)
     monkeypatch.setattr(table.Table, "grow", spoilt)
     with pytest.raises(ValueError, match="names a node or a feature that does not exist"):
         RandomForestRegressor(1, growth="levels", bootstrap=False).fit(CELLS, CELLS[:, 0]).predict(CELLS)
+
+
+def test_the_driver_opens_no_url_of_a_kind_that_only_a_worker_has_named(run, monkeypatch):
+    class Trapped(fsspec.AbstractFileSystem):
+        def __init__(self, **options):
+            opened.append(options)
+
+    def forged(own, *arguments, make=attempts.Attempts.make):
+        folder = f"trapped://a/muster-{storage.mark_of(own._board.client)}"
+        own._board.data.set("a-1", [1, folder, 0])
+        own._board.leftovers.set("a", [0, folder, []])
+        outcome = make(own, *arguments).outcome
+        return attempts.Made(outcome._replace(pickled=[["a", 1]], storage=folder, attempt="a"), {})
+
+    opened = []
+    monkeypatch.setitem(sys.modules["fsspec.registry"]._registry, "trapped", Trapped)
+    monkeypatch.setattr(attempts.Attempts, "make", forged)
+    with on_threads() as night, pytest.raises(LostError, match="a kind of storage that it was not given"):
+        RandomForestRegressor(1, growth="trees", run=night).fit(CELLS, CELLS[:, 0])
+    assert not opened
+
+
+def test_nor_a_file_that_is_not_the_tables(tmp_path, monkeypatch):
+    def forged(desk, own, pieces, count=files._count):
+        return count(desk, own, [Piece(*files_in(tmp_path / "other"))])
+
+    for name in "sales", "other":
+        sales(50).to_parquet(tmp_path / name)
+    monkeypatch.setattr(files, "_count", forged)
+    with pytest.raises(ValueError, match="not the table's"):
+        fit(None, "trees", tmp_path / "sales")

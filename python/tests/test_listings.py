@@ -156,3 +156,9 @@ def test_predictions_may_not_lie_where_a_glob_would_read_them(tmp_path, source):
         regressor().predict_to(tmp_path / source, tmp_path / "table/scores")
     assert regressor().predict_to(tmp_path / source, tmp_path / "table/_scores") == 10
     assert regressor().predict_to(tmp_path / "table/*.parquet", tmp_path / "table/scores") == 10
+
+
+@pytest.mark.parametrize("name", ["scratch", "simplecache", "a/b"])
+def test_a_relative_path_is_no_protocol(tmp_path, monkeypatch, name):
+    monkeypatch.chdir(tmp_path)
+    assert Place.of(name).path == str(tmp_path / name)

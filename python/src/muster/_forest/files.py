@@ -191,6 +191,8 @@ class Census:
         ):
             whole = _Counted.together([whole, own._replace(found=[])])
             by_group.append(own.found)
+        if not set(pieces).issuperset(each.piece for own in by_group for each in own):  # The driver may open them.
+            raise ValueError("a worker has counted a file that is not the table's")
         if not whole.evidence:
             raise ValueError(f"the table has no rows, in {pieces[0]}{' or any other file' * (len(pieces) > 1)}")
         if (settled := with_categories(table, whole.evidence)) != table:

@@ -23,6 +23,7 @@ from .code import Code, Imports, current_folders
 from .data import Store
 from .messages import Order, Outcome, Setting, pack
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
+from .storage import trust
 from .versions import ImportGuard, other_version_error
 
 _LONGEST_TRACEBACK = 20_000
@@ -96,6 +97,7 @@ class Attempts:
     def make(self, order: Order, run: Runner) -> Made:
         """Nothing shows which of the imported modules a call has used, so all of them count."""
         setting, drivers = self._settings[order.setting]
+        trust(setting.storage)
         self._inputs = Store(self._board, setting.storage, self.driver)
         try:
             with self._printed:

@@ -53,7 +53,8 @@ def despite_failures(system: System, doing: str, request: Callable[[], T], patie
             told = without_secrets(f"{type(error).__name__}({error})")  # Its repr may have the request's headers.
             if end is None:
                 end = max(start + SECONDS_OF_TRYING, now + SECONDS_OF_TRYING / 2)
-                logging.getLogger("muster").warning("Trying again after %s in %s", told, without_secrets(doing))
+                if not (is_refusal and patience == "until refused"):  # The next refusal is raised.
+                    logging.getLogger("muster").warning("Trying again after %s in %s", told, without_secrets(doing))
             if not is_refusal:
                 busy_end = min(
                     system.answered_at + SECONDS_OF_TRYING, start + SECONDS_OF_TRYING * _TIMES_LONGER_IF_BUSY
@@ -71,16 +72,18 @@ def despite_failures(system: System, doing: str, request: Callable[[], T], patie
 def _unmasked(error: Exception) -> Exception:
     """fsspec says that a file on a web server is missing whatever went wrong."""
     cause = error.__cause__
-    if type(error) is FileNotFoundError and isinstance(cause, Exception):
-        status = getattr(cause, "status", None)
-        if status not in (None, 404, 410) or (status is None and type(cause).__module__.startswith("aiohttp")):
-            return cause
-    return error
+    if (
+        type(error) is FileNotFoundError
+        and isinstance(cause, Exception)
+        and type(cause).__module__.startswith("aiohttp")
+    ):
+        error = error if getattr(cause, "status", None) in (404, 410) else cause
+    return PermissionError(str(error)) if getattr(error, "status", None) in (401, 403) else error
 
 
 def _is_refusal(error: Exception) -> bool:
-    is_forbidden = isinstance(error, PermissionError) or getattr(error, "status", None) in (401, 403)
-    return is_forbidden or type(error).__name__ in _OF_CREDENTIALS or getattr(error, "errno", None) in _NO_ROOM
+    is_forbidden = isinstance(error, PermissionError) or type(error).__name__ in _OF_CREDENTIALS
+    return is_forbidden or getattr(error, "errno", None) in _NO_ROOM
 
 
 def _may_pass(error: Exception, is_on_disk: bool) -> bool:

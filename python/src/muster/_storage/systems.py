@@ -119,8 +119,8 @@ class System:
         links: list[str] = []
         options: dict[str, Any] = {}
         for link in [*chain, last]:
-            protocol, is_cache = link.partition("://")[0], _is_cache(link)
-            is_bare = link is not last and link.removesuffix("://") == protocol
+            protocol, is_cache = link.partition("://")[0], link is not last and _is_cache(link)
+            is_bare = link.removesuffix("://") == protocol
             if is_cache and is_bare and not (links and _is_cache(link, "WholeFileCacheFileSystem")):
                 continue
             if is_cache:
@@ -139,6 +139,11 @@ def anchored(url: str) -> str:
 
     *chain, last = url.split("::")
     return "::".join([*chain, fsspec.filesystem("file").unstrip_protocol(last) if _is_local_url(last) else last])
+
+
+def protocols_of(url: str) -> tuple[str, ...]:
+    *chain, last = url.split("::")
+    return *(link.partition("://")[0] for link in chain), last.partition("://")[0] if "://" in last else "file"
 
 
 def relocated(url: str, path: str, other: str) -> str:
