@@ -163,7 +163,7 @@ def test_the_driver_opens_no_url_of_a_kind_that_only_a_worker_has_named(run, mon
     opened = []
     monkeypatch.setitem(sys.modules["fsspec.registry"]._registry, "trapped", Trapped)
     monkeypatch.setattr(attempts.Attempts, "make", forged)
-    with on_threads() as night, pytest.raises(LostError, match="a kind of storage that it was not given"):
+    with on_threads() as night, pytest.raises(LostError, match="a-1-a is missing"):
         RandomForestRegressor(1, growth="trees", run=night).fit(CELLS, CELLS[:, 0])
     assert not opened
 
