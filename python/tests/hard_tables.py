@@ -1,6 +1,7 @@
 """Tables on which bins of equal counts lose to an exact forest. Each gives features and targets."""
 
 import numpy
+from scipy.spatial import KDTree
 
 
 def _features(random, rows, first=None):
@@ -101,3 +102,50 @@ def scaled_codes_beside_a_switch(random, rows):
 def smooth(random, rows):
     X = _features(random, rows)
     return X, 10 * numpy.sin(numpy.pi * X[:, 0] * X[:, 1]) + 20 * (X[:, 2] - 0.5) ** 2 + random.normal(size=rows)
+
+
+def twins(random, rows):
+    """The target is their difference, which is 0.3% of their spread."""
+    X = random.normal(size=(rows, 2))
+    return numpy.column_stack([X[:, 0], X[:, 0] + 0.003 * X[:, 1]]), X[:, 1] + random.normal(0, 0.1, rows)
+
+
+def twins_with_gaps(random, rows):
+    X = random.normal(size=(rows, 3))
+    y, X[:, 1] = X[:, 1] + random.normal(0, 0.1, rows), -X[:, 0] + 0.02 * X[:, 1]
+    X[random.random(X.shape) < 0.15] = numpy.nan
+    return X, y
+
+
+def ratio(random, rows):
+    X = random.normal(size=(rows, 3))
+    y, X[:, 0] = X[:, 1] + random.normal(0, 0.1, rows), numpy.exp(X[:, 0])
+    X[:, 1] = X[:, 0] * (1 + 0.02 * X[:, 1])
+    return X, y
+
+
+def total_and_parts(random, rows):
+    """The target is what the parts leave unexplained."""
+    X = random.normal(size=(rows, 4))
+    y, X[:, 2] = X[:, 2] + random.normal(0, 0.1, rows), X[:, 0] + X[:, 1] + 0.05 * X[:, 2]
+    return X, y
+
+
+def fine_map(random, rows):
+    """The latitudes and longitudes of twenty towns, with 3,000 streets that each have a price."""
+    fixed, X = numpy.random.default_rng(0), _features(random, rows)
+    towns = fixed.uniform(0, 10, (20, 2))
+    streets = towns.repeat(150, axis=0) + fixed.normal(0, 0.1, (3000, 2))
+    X[:, :2] = towns[random.integers(20, size=rows)] + random.normal(0, 0.1, (rows, 2))
+    return X, fixed.normal(size=3000)[KDTree(streets).query(X[:, :2])[1]] + random.normal(0, 0.3, rows)
+
+
+def band_beside_a_sign(random, rows):
+    """The band has no effect on average."""
+    X = _features(random, rows)
+    return X, 20 * (abs(X[:, 0] - 0.37) < 0.003) * (X[:, 1] - 0.5) + 0.3 * X[:, 2] + random.normal(0, 0.2, rows)
+
+
+def two_noisy_features(random, rows):
+    X = random.normal(size=(rows, 2))
+    return X, X[:, 0] + 0.5 * X[:, 1] + 1.4 * random.normal(size=rows)

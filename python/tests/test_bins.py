@@ -19,58 +19,90 @@ from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _train
 
 pytestmark = pytest.mark.slow
 
-#: How far levels may fall short of scikit-learn's R², or its average precision on the last class. Each is the mean
-#: shortfall over ten seeds and four of its deviations, or 0.01 if that is more. Running this file prints them.
-TOLERANCES = {
-    "lognormal": 0.05,
-    "pareto": 0.015,
-    "heavy_target": 0.016,
-    "mostly_zero": 0.02,
-    "outliers": 0.052,
-    "smooth": 0.01,
-    "codes": 0.01,
-    "classes_by_code": 0.01,
-    "codes_beside_a_switch": 0.01,
-    "scaled_codes_beside_a_switch": 0.01,
-    "codes_of_very_few_rows": 0.092,
-    "class_in_the_tail": 0.082,
-    "class_in_a_band": 0.114,
-    "band_beside_gaps": 0.091,
-    "band_among_many_classes": 0.17,
+#: By table and whether it has weights: scikit-learn's R², or its average precision on the last class, as the mean and
+#: the deviation over its forests of ten seeds. Running this file prints them.
+EXACT = {
+    ("smooth", False): (0.9155, 0.0008),
+    ("codes", False): (0.9068, 0.0001),
+    ("classes_by_code", False): (0.6730, 0.0286),
+    ("codes_beside_a_switch", False): (0.9509, 0.0001),
+    ("scaled_codes_beside_a_switch", False): (0.9509, 0.0001),
+    ("lognormal", False): (0.9737, 0.0040),
+    ("pareto", False): (0.9776, 0.0032),
+    ("heavy_target", False): (0.9840, 0.0019),
+    ("mostly_zero", False): (0.9698, 0.0069),
+    ("outliers", False): (0.9772, 0.0046),
+    ("codes_of_few_rows", False): (0.4042, 0.0399),
+    ("codes_of_very_few_rows", False): (-0.0711, 0.0106),
+    ("class_in_the_tail", False): (0.6649, 0.0075),
+    ("class_in_a_band", False): (0.7728, 0.0099),
+    ("band_beside_gaps", False): (0.7267, 0.0117),
+    ("band_among_many_classes", False): (0.6744, 0.0238),
+    ("twins", False): (0.9356, 0.0002),
+    ("twins_with_gaps", False): (0.5626, 0.0028),
+    ("ratio", False): (0.9727, 0.0003),
+    ("total_and_parts", False): (0.6916, 0.0021),
+    ("fine_map", False): (0.6616, 0.0022),
+    ("band_beside_a_sign", False): (0.7467, 0.0051),
+    ("two_noisy_features", False): (0.2638, 0.0011),
+    ("lognormal", True): (0.9759, 0.0039),
+    ("class_in_the_tail", True): (0.6659, 0.0092),
+    ("class_in_a_band", True): (0.7759, 0.0085),
 }
+PLAIN = "smooth", "codes", "classes_by_code", "codes_beside_a_switch", "scaled_codes_beside_a_switch"
+UNEVEN = "lognormal", "pareto", "heavy_target", "mostly_zero", "outliers", "codes_of_few_rows", "codes_of_very_few_rows"
+RARE = "class_in_the_tail", "class_in_a_band", "band_beside_gaps", "band_among_many_classes"
+DETAILED = (
+    "twins",
+    "twins_with_gaps",
+    "ratio",
+    "total_and_parts",
+    "fine_map",
+    "band_beside_a_sign",
+    "two_noisy_features",
+)
 WEIGHTED = "lognormal", "class_in_the_tail", "class_in_a_band"
+TABLES = [(table, False) for table in (*PLAIN, *UNEVEN, *RARE, *DETAILED)] + [(table, True) for table in WEIGHTED]
 
 
-def shortfall(table, seed, is_weighted=False):
-    """The table has more rows than the sample."""
-    random = numpy.random.default_rng(seed)
-    (X, y), (new, truth) = (getattr(hard_tables, table)(random, rows) for rows in (150_000, 400_000))
+def score(library, table, is_weighted, seed, **settings):
+    """Most tables have more rows than the sample."""
+    random, make = numpy.random.default_rng(100), getattr(hard_tables, table)
+    (X, y), (new, truth) = make(random, 10_000 if "noisy" in table else 150_000), make(random, 400_000)
     weights = random.random(len(y)) if is_weighted else None
     is_regression = y.dtype.kind == "f"
-    kind = "RandomForestRegressor" if is_regression else "RandomForestClassifier"
-    settings = {"n_estimators": 3 if is_regression else 12, "max_depth": 12, "random_state": seed}
+    settings |= {"n_estimators": 3 if is_regression else 12, "max_depth": 12, "random_state": seed}
     if "code" in table:  # It takes deep trees to part them.
         settings |= {"max_depth": None, "min_samples_leaf": 20}
+    elif table in DETAILED:
+        settings |= {"max_depth": None, "n_estimators": 30 if "noisy" in table else 3}
     elif "many" in table:  # With two features to a node, the seed alone moves either forest's score by 0.1.
         settings |= {"n_estimators": 6, "max_features": None}
+    if is_regression:
+        return library.RandomForestRegressor(**settings).fit(X, y, weights).score(new, truth)
+    model = library.RandomForestClassifier(**settings).fit(X, y, weights)
+    return metrics.average_precision_score(truth == y.max(), model.predict_proba(new)[:, -1])
 
-    def score(model):
-        if is_regression:
-            return model.fit(X, y, weights).score(new, truth)
-        return metrics.average_precision_score(truth == y.max(), model.fit(X, y, weights).predict_proba(new)[:, -1])
 
-    return score(getattr(ensemble, kind)(**settings)) - score(
-        getattr(muster.sklearn, kind)(**settings, growth="levels")
-    )
+@pytest.fixture
+def never_small(monkeypatch):
+    """These tables stand for larger ones."""
+    monkeypatch.setattr(edges, "_CELLS_OF_A_SMALL_TABLE", 0)
 
 
 @pytest.mark.filterwarnings("error::UserWarning", "error::RuntimeWarning")
-@pytest.mark.parametrize(("table", "is_weighted"), [(t, False) for t in TOLERANCES] + [(t, True) for t in WEIGHTED])
-def test_levels_come_close_to_an_exact_forest(table, is_weighted):
-    assert shortfall(table, 100, is_weighted) < TOLERANCES[table]
+@pytest.mark.parametrize(("table", "is_weighted"), TABLES)
+def test_levels_come_close_to_an_exact_forest(request, table, is_weighted):
+    """Within three deviations of the two means' difference, as scikit-learn's spread gives those, or else 0.01."""
+    if "noisy" not in table:
+        request.getfixturevalue("never_small")
+    mean, deviation = EXACT[table, is_weighted]
+    ours = numpy.mean([score(muster.sklearn, table, is_weighted, seed, growth="levels") for seed in range(3)])
+    assert ours > mean - max(0.01, 3 * deviation * (1 / 3 + 1 / 10) ** 0.5)
 
 
-@pytest.mark.parametrize(("table", "is_weighted"), [(t, False) for t in TOLERANCES] + [(t, True) for t in WEIGHTED])
+@pytest.mark.usefixtures("never_small")
+@pytest.mark.parametrize(("table", "is_weighted"), [own for own in TABLES if own[0] != "twins"])
 def test_a_table_that_no_worker_holds_gives_the_same_trees(request, table, is_weighted):
     random = numpy.random.default_rng(100)
     X, y = getattr(hard_tables, table)(random, 150_000)
@@ -126,6 +158,13 @@ def test_codes_that_matter_in_few_of_the_rows_get_a_bin_each():
     assert Edges.of(survey_of(X, y), 0, 255).finer == {0: 999}
 
 
+@pytest.mark.usefixtures("never_small")
+def test_so_do_codes_that_matter_in_too_few_rows_for_the_sample_to_show_it():
+    X, y = hard_tables.codes_of_very_few_rows(numpy.random.default_rng(0), 150_000)
+    assert len(Edges.of(survey_of(X, y), 0, 255).wide[0]) == 999
+
+
+@pytest.mark.usefixtures("never_small")
 def test_common_codes_among_many_rare_ones_get_a_bin_each():
     random = numpy.random.default_rng(0)
     hashes = random.integers(2**32, size=20_000).astype("f4")
@@ -140,6 +179,7 @@ def test_whole_numbers_that_the_sample_missed_get_a_bin_each():
     assert own.tolist() == (numpy.arange(64_999) + 0.5).tolist()
 
 
+@pytest.mark.usefixtures("never_small")
 def test_a_target_that_changes_within_the_bins_of_a_continuous_feature_makes_it_wide():
     X = numpy.random.default_rng(0).random((50_000, 2))
     assert list(Edges.of(survey_of(X, numpy.sin(3000 * X[:, 1])), 0, 255).wide) == [1]
@@ -173,21 +213,32 @@ def test_every_bin_is_used_whatever_the_spikes(bins, classes):
 @pytest.mark.parametrize("bins", [24, 100, 255])
 @pytest.mark.parametrize("zeros", [0, 50_000])
 def test_the_target_and_the_tails_leave_no_bin_with_over_three_times_its_share(bins, zeros):
+    """They take at most 162 of 255 edges, or 16 of 24, so over a third are spread evenly."""
     values = numpy.linspace(-0.3, 0.7, 10_000)
-    y = numpy.random.default_rng(0).integers(2, size=len(values) + zeros)
-    (own,) = Edges.of(survey_of(numpy.pad(values, (0, zeros)), y), 2, bins).usual
-    assert numpy.bincount(own.searchsorted(values)).max() < 3 * len(values) / bins
+    for seed in range(40):
+        y = numpy.random.default_rng(seed).integers(2, size=len(values) + zeros)
+        (own,) = Edges.of(survey_of(numpy.pad(values, (0, zeros)), y), 2, bins).usual
+        assert numpy.bincount(own.searchsorted(values)).max() < 3 * len(values) / bins
 
 
+@pytest.mark.usefixtures("never_small")
 @pytest.mark.parametrize("rows", [2000, 150_000])
-@pytest.mark.parametrize("table", [table for table in TOLERANCES if "code" not in table])
-def test_only_codes_pay_for_finer_bins(table, rows):
+@pytest.mark.parametrize("table", [table for table in (*PLAIN, *UNEVEN, *RARE) if "code" not in table])
+def test_only_codes_are_tried_more_often_and_smooth_or_idle_features_keep_one_byte(table, rows):
     X, y = getattr(hard_tables, table)(numpy.random.default_rng(0), rows)
     classes, y = (0, y.astype(float)) if y.dtype.kind == "f" else (y.max() + 1, y.astype(int))
     found = Edges.of(survey_of(X, y), classes, 255)
-    assert (found.finer, found.wide) == ({}, {})
+    assert found.finer == {}
+    assert set(found.wide) <= (set() if table == "smooth" else {0, 1})
 
 
+@pytest.mark.parametrize(("rows", "is_wide"), [(20_000, True), (300_000, False)])
+def test_all_features_of_a_small_table_are_wide(rows, is_wide):
+    X, y = hard_tables.smooth(numpy.random.default_rng(0), rows)
+    assert list(Edges.of(survey_of(X, y), 0, 255).wide) == [0, 1, 2, 3] * is_wide
+
+
+@pytest.mark.usefixtures("never_small")
 @pytest.mark.parametrize(("features", "is_codes"), [(1, True), (2, True), (4, False)])
 def test_rows_that_repeat_are_taken_for_codes_only_if_they_have_few_features(features, is_codes):
     random = numpy.random.default_rng(0)
@@ -241,8 +292,6 @@ def test_fit_logs_which_growth_it_chose(caplog, monkeypatch, rows, growth):
 if __name__ == "__main__":
     from joblib import Parallel, delayed
 
-    for table, is_weighted in [(t, False) for t in TOLERANCES] + [(t, True) for t in WEIGHTED]:
-        found = numpy.array(Parallel(-1)(delayed(shortfall)(table, seed, is_weighted) for seed in range(10)))
-        print(
-            f"{table}, weighted {is_weighted}: mean {found.mean():.4f}, deviation {found.std(ddof=1):.4f}", flush=True
-        )
+    for own in TABLES:
+        found = numpy.array(Parallel(-1)(delayed(score)(ensemble, *own, seed) for seed in range(10)))
+        print(f"{own}: ({found.mean():.4f}, {found.std(ddof=1):.4f}),", flush=True)

@@ -7,12 +7,19 @@ from typing import NamedTuple
 import numpy
 
 from .._run.threads import map_on_threads
+from .detail import balance, is_rough, likeness
 from .rows import THREADS, Array, Lots, Rows, even_slices
 from .survey import Survey
 
 MOST_BINS = 255
 #: Of a column of two bytes. With many classes it has fewer, so that its histogram has no more sums than the second.
 MOST_WIDE_BINS, _MOST_WIDE_SUMS = (1 << 16) - 1, 1 << 24
+#: Of a measurement that trees may need in detail.
+_DETAILED_BINS = (1 << 12) - 1
+#: Correlations with other features. Above the first a feature gets detailed bins, and above the second the most.
+_NEARLY_EQUAL, _ALL_BUT_EQUAL = 0.99, 0.9999
+#: In a table of so few cells, a bin for each value costs little, and ties would make its trees too alike.
+_CELLS_OF_A_SMALL_TABLE = 1 << 20
 #: Of all the features together, that count towards how often nodes try them.
 MOST_FINER_BINS = 64 * (MOST_BINS - 1)
 #: Of a feature's 255 bins: those that the target chooses, and those in each tail. Fewer bins are shared alike.
@@ -39,7 +46,7 @@ class Edges(NamedTuple):
     usual: list[Array]
     #: How many more it takes for the features whose target is seen to change within their bins, as with many codes.
     finer: dict[int, int]
-    #: Edges between all the values of those features, and of any that may be codes. They replace the usual.
+    #: Edges between all the values of those features, and of any that are codes or need detail. They replace the usual.
     wide: dict[int, Array]
     #: The features that need more edges than they could get.
     too_coarse: list[int]
@@ -52,6 +59,8 @@ class Edges(NamedTuple):
         needs: dict[int, int] = {}
         wide: dict[int, Array] = {}
         usual: list[Array] = [numpy.empty(0)] * len(survey.lowest)
+        alike, balanced = likeness(survey.sample.features), balance(survey.sample.features)
+        is_small = (1 / survey.chances).sum() * len(usual) <= _CELLS_OF_A_SMALL_TABLE
 
         def choose(features: slice) -> None:
             own = _Chooser(survey, targets, max_bins)
@@ -61,8 +70,12 @@ class Edges(NamedTuple):
                 if max_bins == MOST_BINS < own.distinct:
                     if needed := own.finer_cuts_needed(_NEGLIGIBLE):
                         needs[feature] = needed
-                    if most_wide > MOST_BINS and (needed or own.may_be_codes):
+                    if most_wide <= MOST_BINS:
+                        continue
+                    if needed or own.may_be_codes or is_small or alike[feature] > _ALL_BUT_EQUAL:
                         wide[feature] = own.wide_edges(most_wide)
+                    elif max(alike[feature], balanced[feature]) > _NEARLY_EQUAL or own.is_rough():
+                        wide[feature] = own.wide_edges(min(most_wide, _DETAILED_BINS))
 
         map_on_threads("muster-forest", THREADS, choose, even_slices(len(usual), min(THREADS, len(usual))))
         own = _Chooser(survey, targets, max_bins)
@@ -178,6 +191,11 @@ class _Chooser:
             return numpy.arange(lowest + 0.5, highest)
         further = self.even_cuts(bins - 1 - len(self.cuts) * (self.distinct > bins))
         return self.edges_at(numpy.union1d(self.cuts, further))
+
+    def is_rough(self) -> bool:
+        loops, rows = self._loops, self._own.rows[: self._own.starts[self.distinct]]
+        trials = rows if rows[:, loops.IS_TRIAL].all() else rows[rows[:, loops.IS_TRIAL] > 0]
+        return is_rough(trials[:, loops.CHANNEL].astype(int), trials[:, loops.AMOUNTS :], self._targets.count)
 
     def finer_cuts_needed(self, may_hide: float) -> int:
         """How many more it takes to show what the usual ones hide of the target, as far as the sample can tell."""

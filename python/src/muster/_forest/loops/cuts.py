@@ -194,14 +194,21 @@ def _fullness(own: Values, distinct: int, first: int, end: int) -> float:
 
 @inlined
 def _mark_halves(own: Values, distinct: int, given: Array, bins: int, spans: Array, sizes: Array) -> None:
-    """Halves the fullest bins. Unlike quantiles, this uses every bin, and leaves a common value alone in its own."""
+    """Splits the fullest bins. Unlike quantiles, this uses every bin, and leaves a common value alone in its own.
+
+    No bin stays fuller than if these cuts alone had been spread evenly, since one for three such is cut at a third.
+    """
+    most = 0.0
     for span in range(len(given) - 1):
         spans[span, 0], spans[span, 1], own.are_cuts[given[span]] = given[span], given[span + 1], True
         sizes[span] = _fullness(own, distinct, given[span], given[span + 1])
+        most += max(0.0, sizes[span]) / (bins - len(given) + 2)
     for new in range(len(given) - 1, bins):
         best = _first_largest(sizes, new)
         first, end = spans[best, 0], spans[best, 1]
-        cut, last, middle = first + 1, end - 1, _share_below(own, distinct, first) + sizes[best] / 2
+        pieces = max(2, math.ceil(sizes[best] / most))
+        cut, last = first + 1, end - 1
+        middle = _share_below(own, distinct, first) + sizes[best] / pieces * (pieces // 2)
         while cut < last:
             half = (cut + last) // 2
             cut, last = (half + 1, last) if _share_below(own, distinct, half) < middle else (cut, half)
