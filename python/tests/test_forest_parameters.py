@@ -58,6 +58,21 @@ def test_min_impurity_decrease(growth, classes, criterion, least, has_weights):
     assert_grows_scikit_learns_tree(growth, classes, has_weights, criterion=criterion, min_impurity_decrease=least)
 
 
+@pytest.mark.parametrize("classes", [0, 2, 4])
+def test_a_row_that_is_drawn_twice_counts_once_towards_the_limits_on_samples(growth, classes):
+    random = numpy.random.default_rng(0)
+    X, y = random.integers(200, size=(3000, 3)).astype("f4"), random.integers(classes or 50, size=3000)
+    X[random.random(X.shape) < 0.1] = numpy.nan
+    kind = RandomForestClassifier if classes else RandomForestRegressor
+    model = kind(1, min_samples_leaf=10, min_samples_split=30, oob_score=True, growth=growth, random_state=0)
+    with pytest.warns(UserWarning, match="every tree drew"):
+        (tree,) = model.fit(X, y).estimators_
+    are_drawn = numpy.isnan(model.oob_decision_function_[:, 0] if classes else model.oob_prediction_)
+    rows = numpy.asarray(tree.decision_path(X[are_drawn]).sum(axis=0)).ravel()
+    assert rows.tolist() == tree.tree_.n_node_samples.tolist()
+    assert (rows.min(), rows[tree.tree_.children_left > 0].min() >= 30) == (10, True)
+
+
 @pytest.mark.parametrize("has_weights", [False, True])
 @pytest.mark.parametrize("classes", [0, 2, 4])
 def test_min_weight_fraction_leaf(growth, classes, has_weights):

@@ -94,9 +94,7 @@ class Binning:
             math.ceil(recipe.min_weight_fraction_leaf * recipe.sample_share * summary.total_weight * self._scale),
         )
         #: How many amounts each row has.
-        self.amount_count = (
-            int(not self._only_counts) if recipe.classes else self.rule.channels - self.rule.counts_draws
-        )
+        self.amount_count = int(not self._only_counts) if recipe.classes else self.rule.channels - self.rule.counts_rows
 
     def apply(self, rows: Rows, lots: Lots) -> Binned:
         rule, weights = self.rule, numpy.maximum(1, (lots.weight_of_a_copy(rows.weights) * self._scale).round())

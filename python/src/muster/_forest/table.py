@@ -120,7 +120,7 @@ class Table:
         return Tree(seed, depth, splits, leaves, rule.channels)
 
     def _sums_of_a_row(self) -> int:
-        return max(1, int(self._cells.amounts.shape[1])) + self._rule.counts_draws
+        return max(1, int(self._cells.amounts.shape[1])) + self._rule.counts_rows
 
     def _room_for(self, items: Array) -> Any:
         from .loops.depth_first import Room
@@ -134,8 +134,8 @@ class Table:
             stack=numpy.empty((min(drawn, rule.max_depth) + 2, 5), numpy.int64),
             bins=numpy.empty(gathered, numpy.uint16),
             channels=numpy.empty(drawn, numpy.uint32),
-            addends=numpy.empty((1 + rule.counts_draws if rule.classes else width + 1, drawn), numpy.int64),
-            histogram=numpy.zeros(bins * (width + rule.counts_draws), numpy.int64),
+            addends=numpy.empty((1 + rule.counts_rows if rule.classes else width + 1, drawn), numpy.int64),
+            histogram=numpy.zeros(bins * (width + rule.counts_rows), numpy.int64),
             marks=numpy.zeros(bins, numpy.uint8),
             coarse_marks=numpy.zeros(max(64, bins // 64), numpy.uint8),
             filled=numpy.empty(bins + 1, numpy.int64),

@@ -140,9 +140,6 @@ class Tops:
     def decide(self, own: Pass, totals: Array) -> Array:
         """For each node: its best split, its number of rows, the merit's bits, its left sums, and its own."""
         rule = self._binning.rule
-        if rule.counts_draws and not self._binning.amount_count:
-            by_bin = totals[: -len(own.nodes)].reshape(-1, rule.channels)
-            by_bin[:, -1] = by_bin[:, :-1].sum(axis=1)
         found = numpy.full((len(own.nodes), SUMS + 2 * rule.channels), -1, numpy.int64)
         filled = numpy.empty(self._binning.gaps.max() + 2, numpy.int64)
         room = filled, numpy.empty(rule.classes or 1 + rule.sum_digits, numpy.int64)
@@ -193,9 +190,9 @@ class Tops:
         binning, rule = self._binning, self._binning.rule
         most_rows = rows = parents_rows * self._weight(sums) / self._weight(parents_sums)
         if binning.has_weights:  # A light child may have nearly all the rows.
-            most_rows = min(parents_rows, int(sums[-1])) if rule.counts_draws else parents_rows
+            most_rows = min(parents_rows, int(sums[-1])) if rule.counts_rows else parents_rows
         if most_rows > self._layout.pack_rows:
             return False
-        splits_left = min(2.0 ** min(rule.max_depth - depth, 62) - 1, rows / rule.draws_in_leaf)
+        splits_left = min(2.0 ** min(rule.max_depth - depth, 62) - 1, rows / rule.rows_in_leaf)
         histogram_bytes = 8 * binning.tries * (GAP + 1) * rule.channels
         return bool(splits_left * histogram_bytes * self._layout.shares > 2 * rows * record_of(binning).itemsize)

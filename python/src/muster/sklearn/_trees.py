@@ -239,7 +239,7 @@ def from_bins(recipe: Recipe, binning: Binning, features: int, mean: Array, grow
     nodes["threshold"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.thresholds(columns, last_left_bins))
     nodes["missing_go_to_left"] = gaps_go_left > 0
     nodes["impurity"], nodes["weighted_n_node_samples"] = impurities, weights
-    nodes["n_node_samples"] = sums[:, -1] if binning.rule.counts_draws else numpy.ceil(weights.clip(max=2**62))
+    nodes["n_node_samples"] = sums[:, -1] if binning.rule.counts_rows else numpy.ceil(weights.clip(max=2**62))
     return _fitted(recipe, grown.seed, features, grown.depth, nodes, predictions)
 
 

@@ -138,12 +138,11 @@ def _add_up(cells: Cells, room: Room, items: Array, rule: Rule) -> None:
                 kept[uint64(index)] = amount = (item & 255) * amounts[uint64(item >> 32), uint64(channel)]
                 total += amount
             sums[channel] = total
-    if rule.counts_draws:
-        total, kept = 0, addends[1 if rule.classes else 1 + rule.sum_digits]
+    if rule.counts_rows:
+        kept = addends[1 if rule.classes else 1 + rule.sum_digits]
         for index in range(len(items)):
-            kept[uint64(index)] = draws = items[uint64(index)] & 255
-            total += draws
-        sums[-1] = total
+            kept[uint64(index)] = 1
+        sums[-1] = len(items)
 
 
 @inlined
@@ -206,7 +205,7 @@ def _count(room: Room, bins: Array, stride: int, only_draws: bool, rule: Rule) -
             marks[own] = 1
             histogram[uint64(own * stride)] += addends[0, uint64(index)]
             histogram[uint64(own * stride + 1)] += addends[1, uint64(index)]
-    done, parts = (1, 1 + rule.counts_draws) if rule.classes else (2, stride)
+    done, parts = (1, 1 + rule.counts_rows) if rule.classes else (2, stride)
     for part in range(done, parts):
         for index in range(len(bins)):
             histogram[uint64(bins[uint64(index)] * stride + stride - parts + part)] += addends[part, uint64(index)]
@@ -260,6 +259,16 @@ def _part(room: Room, items: Array, bins: Array, last_left: int, gap_on_left: in
 
 
 @inlined
+def _leaves_enough_rows(bins: Array, last_left: int, gap_on_left: int, rule: Rule) -> bool:
+    if rule.rows_in_leaf == 1:
+        return True
+    rights = 0
+    for index in range(uint64(len(bins))):
+        rights += (bins[index] > last_left) & (bins[index] != gap_on_left)
+    return min(rights, len(bins) - rights) >= rule.rows_in_leaf
+
+
+@inlined
 def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Rule, split: Array) -> int:
     """Finds the best split, if there is one, and parts the items by it. Says how many go left."""
     size, width = len(items), 0
@@ -278,12 +287,15 @@ def _split(cells: Cells, room: Room, items: Array, node: int, key: int, rule: Ru
         _gather(cells, items, room.tried[:count], room.bins)
         for rank in range(count):
             bins, gap = room.bins[rank * size : rank * size + size], cells.gaps[room.tried[rank]]
+            is_judged, merit, last_left, gaps_left = False, NO_MERIT, 0, False
             if gap == GAP and _has_pairs(cells, rule) and not rule.draws_cuts:
                 filled = room.filled[: _count_pairs(room, bins)]
                 merit, last_left, gaps_left = best_cut_of_pairs(room.pairs, filled, room.merits, rule, best)
-            else:
+                # Pairs count draws, which are more than the rows. So their best cut may leave a side too few rows.
+                is_judged = merit <= best or _leaves_enough_rows(bins, last_left, GAP if gaps_left else -1, rule)
+            if not is_judged:
                 width = width or _choose_channels(room, items, rule)
-                stride = width + rule.counts_draws
+                stride = width + rule.counts_rows
                 _count(room, bins, stride, cells.amounts.shape[1] == 0, rule)
                 filled = room.filled[: _list_filled(room, bins, gap)]
                 histogram, left = (room.histogram, stride, gap), room.left[:width]

@@ -19,7 +19,7 @@ class Rule(NamedTuple):
 
     The sums' channels are the classes' weights, or else the targets' weighted powers from 0 to 2. The first and second
     powers each take as many channels, as digits, as keep small targets apart beside the largest. A last one counts the
-    draws, if the recipe limits those.
+    drawn rows, if the recipe limits those.
     """
 
     classes: int
@@ -29,9 +29,9 @@ class Rule(NamedTuple):
     base: float
     finest_variance: float
     max_depth: int
-    counts_draws: bool
-    draws_to_split: int
-    draws_in_leaf: int
+    counts_rows: bool
+    rows_to_split: int
+    rows_in_leaf: int
     by_entropy: bool
     draws_cuts: bool
     #: The least, as an amount.
@@ -39,4 +39,4 @@ class Rule(NamedTuple):
 
     @property
     def channels(self) -> int:
-        return (self.classes or 1 + self.sum_digits + self.square_digits) + self.counts_draws
+        return (self.classes or 1 + self.sum_digits + self.square_digits) + self.counts_rows

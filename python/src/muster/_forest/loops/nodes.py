@@ -73,7 +73,7 @@ def _moments(sums: Array, rule: Rule) -> tuple[float, float]:
 
 @inlined
 def may_split(sums: Array, depth: int, rule: Rule) -> bool:
-    if depth >= rule.max_depth or (rule.counts_draws and sums[-1] < rule.draws_to_split):
+    if depth >= rule.max_depth or (rule.counts_rows and sums[-1] < rule.rows_to_split):
         return False
     if not rule.classes:
         return sums[0] >= 2 * rule.weight_in_leaf and _moments(sums, rule)[1] > 0
@@ -117,17 +117,17 @@ def _scan(
     filled: Array,
     whole: Array,
     left: Array,
-    draws: int,
+    rows: int,
     form: tuple[int, int, int, int, bool],
     rule: Rule,
     best: float,
 ) -> tuple[float, int, bool]:
     """Adds the filled bins to the left one by one. Gives the first highest merit, its place and if the left is heavier.
 
-    `form` has the number of a bin's sums, that of those that tell a merit, the fewest draws and the least weight of
+    `form` has the number of a bin's sums, that of those that tell a merit, the fewest rows and the least weight of
     a leaf, and whether entropy decides.
     """
-    (stride, width, fewest_draws, least_weight, by_entropy), found, is_left_heavier = form, -1, False
+    (stride, width, fewest_rows, least_weight, by_entropy), found, is_left_heavier = form, -1, False
     weighs = -1 if rule.classes else 0  # A mask, as a second class adds to the weight and a regression's sum does not.
     first, second, weight, total, digit = left[0], left[1], whole[0] + (whole[1] & weighs), whole[1], 1 / rule.base
     for place in range(len(filled)):
@@ -156,9 +156,9 @@ def _scan(
                     right_rest = (right_rest + (whole[uint64(channel)] - left[uint64(channel)])) * digit
                 left_sum, right_sum = left_sum + left_rest, right_sum + right_rest
             merit = _merit(left_sum, right_sum, float(left_weight), float(right_weight))
-        if fewest_draws > 1:
-            draws += sums[uint64(at + stride - 1)]
-            if min(draws, whole[-1] - draws) < fewest_draws:
+        if fewest_rows > 1:
+            rows += sums[uint64(at + stride - 1)]
+            if min(rows, whole[-1] - rows) < fewest_rows:
                 continue
         if merit > best and not (least_weight and min(left_weight, right_weight) < least_weight):
             best, found, is_left_heavier = merit, place, left_weight > right_weight
@@ -175,7 +175,7 @@ def best_cut(
 
     `histogram` has the sums bin after bin, how many each bin has, and the bin of gaps. `filled` lists the bins that
     have rows, in ascending order. `left` is room for the channels that tell a merit, which may leave out the classes
-    that the node lacks. Those channels come first in `whole` and in a bin, and any count of draws comes last.
+    that the node lacks. Those channels come first in `whole` and in a bin, and any count of rows comes last.
     """
     sums, stride, gap = histogram
     last_left, gaps_left, has_gaps = 0, False, filled[-1] == gap
@@ -183,14 +183,14 @@ def best_cut(
     for gaps_go_left in range(1 + has_gaps):
         for channel in range(len(left)):
             left[uint64(channel)] = sums[uint64(gap * stride + channel)] if gaps_go_left else 0
-        draws = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
+        rows = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
         cuts = filled[: max(0, count - 1 + has_gaps - gaps_go_left)]
         # The usual form gets a loop of its own, with these numbers built in.
         if stride == 2 and rule.classes <= 2 and not rule.by_entropy and not rule.weight_in_leaf:
-            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, (2, 2, 1, 0, False), rule, best)
+            best, found, is_left_heavier = _scan(sums, cuts, whole, left, rows, (2, 2, 1, 0, False), rule, best)
         else:
-            form = stride, len(left), rule.draws_in_leaf, rule.weight_in_leaf, rule.by_entropy
-            best, found, is_left_heavier = _scan(sums, cuts, whole, left, draws, form, rule, best)
+            form = stride, len(left), rule.rows_in_leaf, rule.weight_in_leaf, rule.by_entropy
+            best, found, is_left_heavier = _scan(sums, cuts, whole, left, rows, form, rule, best)
         if found >= 0:
             last_left, gaps_left = _placed(filled, found, gap, gaps_go_left, is_left_heavier)
     return best, last_left, gaps_left
@@ -225,16 +225,16 @@ def drawn_cut(
     place = 0
     while place + 1 < count and filled[uint64(place + 1)] <= last_left:
         place += 1
-    draws = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
+    rows = sums[uint64(gap * stride + stride - 1)] if gaps_go_left else 0
     for channel in range(len(left)):
         left[uint64(channel)] = sums[uint64(gap * stride + channel)] if gaps_go_left else 0
     for earlier in range(place):
         at = filled[uint64(earlier)] * stride
-        draws += sums[uint64(at + stride - 1)]
+        rows += sums[uint64(at + stride - 1)]
         for channel in range(len(left)):
             left[uint64(channel)] += sums[uint64(at + channel)]
-    form = stride, len(left), rule.draws_in_leaf, rule.weight_in_leaf, rule.by_entropy
-    best, _, is_left_heavier = _scan(sums, filled[place : place + 1], whole, left, draws, form, rule, best)
+    form = stride, len(left), rule.rows_in_leaf, rule.weight_in_leaf, rule.by_entropy
+    best, _, is_left_heavier = _scan(sums, filled[place : place + 1], whole, left, rows, form, rule, best)
     return best, last_left, gaps_go_left if has_gaps else is_left_heavier
 
 
@@ -252,7 +252,7 @@ def best_cut_of_pairs(pairs: Array, filled: Array, merits: Array, rule: Rule, be
     filled one. `merits` is room.
     """
     last_left, gaps_left, has_gaps, whole = 0, False, filled[-1] == GAP, pairs[len(filled) - 1]
-    weight, total, fewest = float(int32(whole)), float(whole >> 32), float(max(rule.draws_in_leaf, rule.weight_in_leaf))
+    weight, total, fewest = float(int32(whole)), float(whole >> 32), float(max(rule.rows_in_leaf, rule.weight_in_leaf))
     for gaps_go_left in range(1 + (has_gaps and len(filled) > 1)):
         gaps = whole - pairs[len(filled) - 2] if gaps_go_left else 0
         count, highest = len(filled) - 1 - gaps_go_left, -1

@@ -120,23 +120,21 @@ def add_rows(
     room: Room,
     out: Array,
 ) -> None:
-    """To a pass's histograms. `share` has its cells, and its rows' draws, classes and amounts.
-
-    If rows have no amounts, the channel of draws is left empty, since it is the sum of the others.
-    """
+    """To a pass's histograms. `share` has its cells, and its rows' draws, classes and amounts."""
     (cells, draws, classes, amounts), (firsts, blocks) = share, layout
     parts = amounts.shape[1]
-    channels = (rule.classes or parts) + rule.counts_draws
+    channels = (rule.classes or parts) + rule.counts_rows
     for tile in range(0, len(draws), len(room.rows) - 1):
         for span in range(_descend(cells, draws, tile, outline, room)):
             place, end = outline[1][room.spans[span, 0]], room.spans[span, 2]
             for first in range(room.spans[span, 1], end if place >= 0 else 0, _COUNTED_AT_ONCE):
                 rows = room.rows[first : min(first + _COUNTED_AT_ONCE, end)]
                 out[place - len(firsts) + 1] += len(rows)
-                for part in range(parts + rule.counts_draws if parts else 1):
+                for part in range(max(1, parts) + rule.counts_rows):
                     for k in range(uint64(len(rows))):
                         row = uint64(rows[k])
-                        room.addends[k] = draws[row] * (amounts[row, part] if part < parts else 1)
+                        is_count = part == max(1, parts)
+                        room.addends[k] = 1 if is_count else draws[row] * (amounts[row, part] if parts else 1)
                         if rule.classes:
                             room.channels[k] = channels - 1 if part else classes[row]
                         else:
