@@ -103,7 +103,7 @@ def test_the_ranks_of_training_rows_do_not_tell_their_own_labels(classes, others
     others = 5000 + numpy.arange(5000 * others_tell) // 4
     all_cells, all_targets = numpy.append(cells, others), numpy.append(targets, others % (classes or 2))
     order = order_of(all_cells, all_targets.astype(int if classes else float), classes)
-    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(len(all_cells))[:20_000])
+    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(len(all_cells))[:20_000])[0]
     assert abs(numpy.corrcoef(in_training, targets)[0, 1]) < 0.03
     assert (abs(numpy.corrcoef(ranks_for_new(order, cells), targets)[0, 1]) > 0.2) == others_tell
 
@@ -114,7 +114,7 @@ def test_nor_does_the_rounding_of_their_means(share):
     targets = (random.random(20_000) < 0.7 * (random.random(10_000) < share)[cells]).astype(int)
     order = order_of(cells, targets, 2)
     are_alike = (targets.reshape(-1, 2)[:, ::-1].ravel() == 0) & numpy.diff(folds)[::2].repeat(2).astype(bool)
-    assert len(set(order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)[are_alike])) == 1
+    assert len(set(order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)[0][are_alike])) == 1
 
 
 def test_the_ranks_of_rare_values_fit_a_byte():
@@ -161,7 +161,7 @@ def test_common_values_with_one_mean_stay_apart_and_keep_one_rank(values):
     cells, targets, folds = numpy.arange(values).repeat(40), numpy.arange(values * 40) % 2, folds_of(values * 40)
     order = order_of(cells, targets, 2)
     assert len(set(ranks_for_new(order, numpy.arange(values)))) == values
-    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)
+    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)[0]
     assert in_training.tolist() == ranks_for_new(order, cells).tolist()
 
 
@@ -178,7 +178,7 @@ def test_a_value_with_one_row_is_pooled_in_training_but_a_new_row_learns_from_it
     cells, of_values = random.integers(5000, size=5000), random.integers(classes or 2, size=5000)
     order = order_of(cells, of_values[cells].astype(int if classes else float), classes)
     lone, folds = numpy.bincount(cells)[cells] == 1, folds_of(5000)
-    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)
+    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)[0]
     assert in_training[lone].tolist() == order.ranks[0, folds[lone]].tolist()
     ranks = ranks_for_new(order, cells[lone])
     assert len(set(zip(ranks, of_values[cells[lone]]))) == len(set(ranks)) == (classes or 2)

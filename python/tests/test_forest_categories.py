@@ -485,6 +485,61 @@ def test_a_category_that_decides_among_many_classes_is_not_lost_among_noise(grow
     assert model.to_sklearn().score(*rows(1)) == model.score(*rows(1))
 
 
+def visits(count, seed, classes=6):
+    """Each user and each page shifts the odds of all classes."""
+    fixed, random = numpy.random.default_rng(0), numpy.random.default_rng(seed + 1)
+    user, page, x = random.integers(200, size=count), random.integers(9, size=count), random.normal(size=count)
+    odds = 2 * fixed.normal(size=(200, 6))[user] + fixed.normal(size=(9, 6))[page] + x[:, None] * fixed.normal(size=6)
+    table = pandas.DataFrame({"user": [f"u{own}" for own in user], "x": x, "page": [f"p{own}" for own in page]})
+    return table.assign(y=(odds + random.gumbel(size=odds.shape))[:, :classes].argmax(axis=1))
+
+
+@pytest.mark.filterwarnings("ignore:every tree drew")
+def test_a_category_of_many_classes_has_further_columns_that_every_interface_knows(tmp_path, growth):
+    old, new = visits(4000, 0), visits(500, 1).assign(user=lambda own: own.user.mask(own.index < 3, "unseen"))
+    model = RandomForestClassifier(
+        4, max_depth=8, oob_score=True, class_weight="balanced", growth=growth, random_state=0
+    )
+    expected = answers(model.fit(old, old.y, exclude=["y"]), new), model.oob_score_
+    assert (model.n_features_in_, model.estimators_[0].n_features_in_) == (3, 15)
+    assert model.feature_importances_.argsort().tolist()[-1:] == [0]
+    assert (len(model.feature_importances_), model.feature_importances_.sum()) == (3, pytest.approx(1))
+    (tmp_path / "old").mkdir()
+    for number, rows in enumerate(even_slices(len(old), 3)):
+        old[rows].to_parquet(tmp_path / "old" / str(number), index=False)
+    assert (answers(model.fit(tmp_path / "old", "y"), new), model.oob_score_) == expected
+    # Each batch has another number of columns.
+    for batch, classes in enumerate([6, 2, 4]):
+        later = visits(3000, 2 + batch, classes)
+        model.set_params(n_estimators=4 + batch, warm_start=True, oob_score=False)
+        expected = answers(model.fit(later, later.y) if batch else model, new)
+        model.save(tmp_path / "model")
+        loaded = muster.sklearn.load(tmp_path / "model")
+        for other in loaded, pickle.loads(pickle.dumps(model)), model.to_sklearn(), loaded.to_sklearn():
+            assert answers(other, new) == expected
+        assert loaded.feature_importances_.tolist() == model.feature_importances_.tolist()
+        new.to_parquet(tmp_path / "new")
+        loaded.predict_to(tmp_path / "new", tmp_path / "out")
+        assert pandas.read_parquet(tmp_path / "out").prediction.tolist() == model.predict(new).tolist()
+    assert [tree.n_features_in_ for tree in model.estimators_[3:]] == [15, 3, 11]
+
+
+@pytest.mark.parametrize(("cells", "columns"), [(0, 5), (4 * 4000, 7), (1 << 26, 15)])
+def test_further_columns_at_most_double_a_large_table(monkeypatch, cells, columns):
+    monkeypatch.setattr("muster._forest.categories._FURTHER_CELLS", cells)
+    table = visits(4000, 0)
+    model = RandomForestClassifier(1, max_depth=1).fit(table, table.y, exclude=["y"])
+    assert model.estimators_[0].n_features_in_ == columns
+
+
+def test_a_few_values_keep_their_ranks_in_a_design_whose_rows_all_repeat(growth):
+    rows = numpy.arange(600)
+    X = pandas.DataFrame({"tree": numpy.array(["oak", "elm", "ash", None])[rows % 4], "height": rows % 7})
+    y = (rows % 4 == 1) | (rows % 7 == 0)
+    for seed in range(4):
+        assert RandomForestClassifier(3, growth=growth, random_state=seed).fit(X, y).score(X, y) == 1
+
+
 @pytest.mark.skipif(numpy.lib.NumpyVersion(numpy.__version__) < "2.2.3", reason="NumPy decodes only ASCII")
 @pytest.mark.parametrize("frame", [pandas.DataFrame, polars.DataFrame])
 def test_the_pipeline_takes_bytes_beyond_ascii(frame):

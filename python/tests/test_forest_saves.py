@@ -14,7 +14,6 @@ from fitted_models import FEATURES, classifier, regressor, sales
 from numpy.testing import assert_array_equal
 from sklearn.exceptions import NotFittedError
 
-from muster._categories.ranks import Ranks
 from muster._model import saving
 from muster._model.forest import Batch
 from muster._model.trees import Tree
@@ -126,7 +125,7 @@ def test_parameters_that_are_code_are_left_out(tmp_path):
 def test_each_batch_keeps_its_own_orders(tmp_path):
     first, second, new = classifier(), copy.copy(classifier(1)), sales(300, 5)
     (ranks,) = second._batches[0].categories.values()
-    second._batches = [Batch(8, {1: Ranks({value: 30 - rank for value, rank in ranks.by_value.items()}, 0)})]
+    second._batches = [Batch(8, {1: ranks._replace(columns=ranks.columns[::-1])})]
     second._take(copy.deepcopy(second.estimators_), second._batches)
     both = copy.copy(first)
     both._take(copy.deepcopy(first.estimators_ + second.estimators_), first._batches + second._batches)

@@ -45,7 +45,7 @@ def test_on_one_table_it_gives_the_model_and_the_score_out_of_bag_of_one_fit(gro
     assert (nodes_of(warm), warm.oob_score_) == (nodes_of(cold), cold.oob_score_)
     by_row = "oob_prediction_" if label == "sold" else "oob_decision_function_"
     numpy.testing.assert_array_equal(getattr(warm, by_row), getattr(cold, by_row))
-    assert warm.to_sklearn()[-1].n_features_in_ == 3
+    assert warm.to_sklearn()[-1].n_features_in_ == cold.estimators_[0].n_features_in_
 
 
 def test_it_can_score_out_of_bag_afterwards(growth):

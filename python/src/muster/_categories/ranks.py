@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -25,13 +26,21 @@ class _Ranks(NamedTuple):
     of_others: int
     #: The format whose rules look a cell up. A pickle of release 0.7.0 lacks it.
     lookup: int = 1
+    #: If the category has several columns, a value's number is no rank, but its place in each of these arrays.
+    columns: tuple[bytes, ...] = ()
 
 
 class Ranks(_Ranks):
     @staticmethod
     def of(order: Order) -> Ranks:
-        of_others, *ranks = order.ranks[:, -1].tolist()
-        return Ranks(dict(zip(_listed(order.vocabulary), ranks)), of_others, 2)
+        numbers, table = _numbered(order) if order.further else (order.ranks[:, -1], [])
+        of_others, *own = numbers.tolist()
+        return Ranks(dict(zip(_listed(order.vocabulary), own)), of_others, 2, as_bytes(table))
+
+    @property
+    def table(self) -> list[Array]:
+        """Each column's ranks, if there are several."""
+        return [numpy.frombuffer(own, "<f4") for own in self.columns]
 
     @property
     def ways(self) -> list[Way]:
@@ -72,6 +81,18 @@ class Ranks(_Ranks):
 
     def __getstate__(self) -> None:
         """What it has derived stays out of pickles."""
+
+
+def as_bytes(table: Iterable[Any]) -> tuple[bytes, ...]:
+    """Unlike arrays, bytes compare and print whole."""
+    return tuple(numpy.asarray(own, "<f4").tobytes() for own in table)
+
+
+def _numbered(order: Order) -> tuple[Array, list[Array]]:
+    """Slots that have the same ranks in all columns get one number."""
+    ranks = numpy.column_stack([own[:, -1] for own in (order.ranks, *order.further)])
+    found: Any = numpy.unique(ranks, axis=0, return_inverse=True)
+    return found[1].ravel(), list(found[0].T)
 
 
 def _listed(values: Any) -> list[str]:

@@ -1,4 +1,4 @@
-"""How often nodes try a category. It is one column, but takes a split for each class that it tells from the others."""
+"""How often nodes try a category. Its first column takes a split for each class that it tells from the others."""
 
 from __future__ import annotations
 

@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from typing import TYPE_CHECKING, Callable, NamedTuple, TypeVar
+
+import numpy
 
 from .._forest.rows import THREADS, Array
 from .._run.threads import map_on_threads
@@ -30,6 +33,24 @@ class Batch(NamedTuple):
     #: By the numbers of their features, which are the same in all batches.
     categories: dict[int, Ranks]
 
+    def features_of_columns(self, feature_count: int) -> list[int]:
+        """Its trees split on the features, and then on the further columns of each category."""
+        further = (feature for feature, own in sorted(self.categories.items()) for _ in own.columns[1:])
+        return [*range(feature_count), *further]
+
+    def widened(self, matrix: Array) -> Array:
+        """The rows as its trees take them, given those that have each category's numbers."""
+        features = numpy.array(self.features_of_columns(matrix.shape[1]))
+        if len(features) == matrix.shape[1]:
+            return matrix
+        cells = numpy.empty((len(matrix), len(features)), numpy.float32, order="F")
+        cells[:, : matrix.shape[1]] = matrix
+        for feature, own in self.categories.items():
+            numbers = matrix[:, feature].astype(numpy.intp)
+            for column, ranks in zip(numpy.flatnonzero(features == feature), own.table):
+                cells[:, column] = ranks[numbers]
+        return cells
+
 
 class Outline(NamedTuple):
     """All that a prediction needs, but the trees."""
@@ -48,6 +69,11 @@ class Outline(NamedTuple):
     @property
     def tree_count(self) -> int:
         return sum(batch.tree_count for batch in self.batches)
+
+    def columns_by_tree(self) -> list[list[int]]:
+        """The feature of each column that the tree splits on."""
+        each = ([batch.features_of_columns(self.feature_count)] * batch.tree_count for batch in self.batches)
+        return list(chain.from_iterable(each))
 
 
 class Forest:

@@ -108,7 +108,7 @@ def _bundled(pieces: Sequence[Piece], fewest: int, most_bytes: float) -> list[li
 def _predict(desk: Desk, terms: Terms, pieces: Sequence[Piece]) -> tuple[list[list[Any]], Noted]:
     """A task. Small pieces go through the groves together, since those that the desk cannot hold are read each time."""
     results: list[list[Any]] = [[] for _ in pieces]
-    row_bytes = 8 * terms.outline.feature_count + 24 * terms.outline.width + 16
+    row_bytes = 8 * max(map(len, terms.outline.columns_by_tree())) + 24 * terms.outline.width + 16
     most_rows = max(_FEWEST_ROWS_AT_ONCE, desk.memory // _ROWS_TO_MEMORY // row_bytes)
     waiting: list[tuple[int, Cells]] = []
     noted: Noted = []
@@ -145,7 +145,7 @@ def _means(desk: Desk, terms: Terms, slices: Sequence[Cells], noted: Noted) -> A
             parts, misses = zip(*(ranks.of_rows(cells, table.features[feature]) for cells in slices))
             matrix[:, feature] = numpy.concatenate(parts)
             noted.append((table.features[feature], batch, Misses.together(misses)))
-        return matrix
+        return batches[batch].widened(matrix)
 
     def grove_at(number: int) -> Grove:
         grove: Grove | None = desk.held(number)

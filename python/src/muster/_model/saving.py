@@ -13,7 +13,7 @@ from typing import Any, Callable, NamedTuple
 import numpy
 import pyarrow
 
-from .._categories.ranks import Ranks
+from .._categories.ranks import Ranks, as_bytes
 from .._forest.rows import THREADS, Array
 from .._lake.errors import naming
 from .._release import RELEASE
@@ -61,15 +61,16 @@ def save(url: object, forest: Forest, estimator: dict[str, Any], load: Callable[
 
 def _parts_of(forest: Forest, estimator: dict[str, Any]) -> Iterator[bytes]:
     outline, blocks = forest.outline, []
+    columns = outline.columns_by_tree()
 
     def packed() -> Iterator[tuple[bytes, int, str]]:
         for batch in outline.batches:
             yield _packed(_as_json([_ranks_as_json(*own) for own in sorted(batch.categories.items())]))
         yield from forest.map(packed_tree)
 
-    def packed_tree(_: int, tree: Tree) -> tuple[bytes, int, str]:
+    def packed_tree(number: int, tree: Tree) -> tuple[bytes, int, str]:
         data = tree.to_bytes()
-        Tree.from_bytes(data, outline.feature_count, outline.width)  # A loaded model checks a tree only at its use.
+        Tree.from_bytes(data, len(columns[number]), outline.width)  # A loaded model checks a tree only at its use.
         return _packed(data)
 
     yield _START.pack(_MAGIC, VERSION)
@@ -109,6 +110,7 @@ class Saved:
             batches = [Batch(own["trees"], self._categories(Block(*own["categories"]))) for own in head["batches"]]
             classes = head["classes"] and array_from_json(head["classes"])
             self.outline = Outline(head["feature_count"], head["features"], classes, batches)
+            self.columns = self.outline.columns_by_tree()
             self.estimator: dict[str, Any] = head["estimator"]
             self._trees = [Block(*block) for block in head["trees"]]
             map_on_threads("muster-model", THREADS, lambda block: len(self._checked(block)), self._trees)
@@ -116,7 +118,7 @@ class Saved:
     def tree(self, number: int) -> Tree:
         with naming(self._url):
             data = self._unpacked(self._trees[number], "it has changed since the model was loaded")
-            return Tree.from_bytes(data, self.outline.feature_count, self.outline.width)
+            return Tree.from_bytes(data, len(self.columns[number]), self.outline.width)
 
     def _head(self, size: int) -> Any:
         start = bytes(self._read(0, min(size, _START.size)))
@@ -168,11 +170,13 @@ def _ranks_as_json(feature: int, ranks: Ranks) -> dict[str, Any]:
         "ranks": list(ranks.by_value.values()),
         "others": ranks.of_others,
         "lookup": ranks.lookup,
+        "columns": [own.astype(int).tolist() for own in ranks.table],
     }
 
 
 def _ranks_from_json(saved: dict[str, Any]) -> Ranks:
-    return Ranks(dict(zip(saved["values"], saved["ranks"])), saved["others"], saved.get("lookup", 1))
+    by_value = dict(zip(saved["values"], saved["ranks"]))
+    return Ranks(by_value, saved["others"], saved.get("lookup", 1), as_bytes(saved.get("columns", ())))
 
 
 def _packed(plain: bytes) -> tuple[bytes, int, str]:

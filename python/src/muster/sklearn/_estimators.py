@@ -196,16 +196,16 @@ class _Forest(ScoredOutOfBag, Serving):
             _check_sizes(summary)
             own_classes = getattr(self, "classes_", None)
             classes: Any = None if own_classes is None else earlier.classes_with(own_classes)
-            categories = {}
+            categories: dict[int, Any] = {}
             if texts:
                 named = {feature: self.feature_names_in_[feature] for feature in texts}
-                categories = training.rank(named, getattr(self, "n_classes_", 0), list(texts.values()))
+                categories, summary = training.rank(named, getattr(self, "n_classes_", 0), list(texts.values()))
             if (class_weight := getattr(self, "class_weight", None)) is not None:
                 _check_sizes(summary := training.weigh(class_weight, self.classes_, classes))
             self.growth_ = growth = training.usual_growth() if self.growth == "auto" else self.growth
             rows, width = summary.row_count, summary.feature_count
             _log.info("growing a forest by %s, on %d rows of %d features", growth, rows, width)
-            recipe = self._recipe(seeds, summary, growth)._replace(categories=tuple(categories))
+            recipe = self._recipe(seeds, summary)._replace(categories=tuple(categories))
             trees = training.grow(
                 recipe, growth, getattr(self, "feature_names_in_", range(width)), bool(self.oob_score)
             )
@@ -282,24 +282,16 @@ class _Forest(ScoredOutOfBag, Serving):
             self.classes_, self.n_classes_ = census.classes, len(census.classes)
         return census.summary, categories
 
-    def _recipe(self, seeds: tuple[int, ...], summary: Summary, growth: str) -> Recipe:
-        # Levels count each copy of a row against the limits on samples.
-        rows = max(summary.row_count, summary.copy_count) if growth == "levels" else summary.row_count
-
+    def _recipe(self, seeds: tuple[int, ...], summary: Summary) -> Recipe:
         def of_rows(limit: float) -> int:
-            return int(limit) if isinstance(limit, Integral) else math.ceil(limit * rows)
+            return int(limit) if isinstance(limit, Integral) else math.ceil(limit * summary.row_count)
 
-        features, tried = self.n_features_in_, self._unfitted().max_features
-        if tried is None or isinstance(tried, str):
-            tried = {None: features, "sqrt": math.sqrt(features), "log2": math.log2(features)}[tried]
-        elif not isinstance(tried, Integral):
-            tried *= features
         return Recipe(
             seeds,
             self.n_classes_ if is_classifier(self) else 0,
             bool(self.bootstrap),
             self.max_depth,
-            max(1, min(int(tried), features)),
+            self._tries(summary.feature_count),
             max(2, of_rows(self.min_samples_split)),
             of_rows(self.min_samples_leaf),
             self.max_bins,
@@ -311,6 +303,18 @@ class _Forest(ScoredOutOfBag, Serving):
             draws_cuts=self._draws_cuts,
             min_weight_fraction_leaf=float(self.min_weight_fraction_leaf),
         )
+
+    def _tries(self, columns: int) -> int:
+        """How many columns a node tries. The categories' further columns must not crowd the other features out."""
+        features, tried = self.n_features_in_, self._unfitted().max_features
+        if isinstance(tried, str):
+            # For "sqrt", that is midway between the root of the columns and the features' share, on a log scale.
+            tried = {"sqrt": math.sqrt, "log2": math.log2}[tried](features) * (columns / features) ** 0.75
+        elif isinstance(tried, Integral):
+            tried = int(tried) * columns / features
+        else:
+            tried = (tried or 1) * columns
+        return max(1, min(int(tried), columns))
 
     def _sample_share(self, summary: Summary) -> float:
         if not isinstance(self.max_samples, Integral):

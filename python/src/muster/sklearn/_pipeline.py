@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from functools import partial
-from itertools import groupby
+from itertools import count, groupby
 from operator import add, itemgetter, methodcaller
 from typing import Any, Callable
 
@@ -29,28 +29,34 @@ _GAPS_AS_SHOWN = "None", "nan", "<NA>", "NaT", "np.float64(nan)", "np.float32(na
 
 def pipeline_of(forest: Any, features: Sequence[str], batches: Sequence[Batch]) -> Any:
     """It takes a frame of pandas or polars. A `ColumnTransformer` could only be fitted on one."""
-    features, categories = _spread(forest, features, batches)
+    names, categories = _spread(forest, features, batches)
     columns: list[tuple[str, Any]] = []
-    for category, numbers in groupby(range(len(features)), lambda feature: feature if feature in categories else None):
-        names = [features[feature] for feature in numbers]
-        steps = _for_numbers(names) if category is None else _for_category(names[0], categories[category])
+    for category, numbers in groupby(range(len(names)), lambda number: number if number in categories else None):
+        own = [names[number] for number in numbers]
+        steps = _for_numbers(own) if category is None else _for_category(own[0], categories[category])
         columns.append((f"from-{len(columns)}", steps))
     return Pipeline([("columns", FeatureUnion(columns)), ("forest", forest)])
 
 
 def _spread(forest: Any, features: Sequence[str], batches: Sequence[Batch]) -> tuple[list[str], dict[int, Ranks]]:
-    """Gives each later batch's categories further columns, and has the forest's trees use them."""
+    """What the pipeline reads: the features, and each later batch's categories again. It renumbers the trees."""
     names, categories = list(features), dict(batches[0].categories)
-    numberings = [numpy.arange(len(features))] * batches[0].tree_count
-    for batch in batches[1:]:
-        numbers = numpy.arange(len(features))
+    inputs = [numpy.arange(len(features)) for _ in batches]
+    for batch, numbers in zip(batches[1:], inputs[1:]):
         for feature, ranks in batch.categories.items():
             numbers[feature], categories[len(names)] = len(names), ranks
             names.append(features[feature])
-        numberings += [numbers] * batch.tree_count
-    if batches[1:]:
-        forest.n_features_in_ = len(names)
-        forest.estimators_ = [renumbered(tree, own, len(names)) for tree, own in zip(forest.estimators_, numberings)]
+    widths = [len(categories[number].columns) or 1 if number in categories else 1 for number in range(len(names))]
+    *starts, width = numpy.cumsum([0, *widths]).tolist()
+    numberings = []
+    for batch, numbers in zip(batches, inputs):
+        unused = [count(starts[number]) for number in numbers]
+        numberings += [
+            numpy.array([next(unused[k]) for k in batch.features_of_columns(len(features))])
+        ] * batch.tree_count
+    if width > len(features):
+        forest.n_features_in_ = width
+        forest.estimators_ = [renumbered(tree, own, width) for tree, own in zip(forest.estimators_, numberings)]
     return names, categories
 
 
@@ -82,6 +88,8 @@ def _for_category(name: str, category: Ranks) -> Any:
         found.append(way(0))
     or_others = partial(numpy.nan_to_num, nan=len(ways) * span + category.of_others)
     first: Any = or_others, methodcaller("min", axis=1, keepdims=True), methodcaller("__mod__", span)
+    if category.columns:
+        first += methodcaller("astype", int), numpy.ravel, partial(numpy.take, numpy.transpose(category.table), axis=0)
     return make_pipeline(_chain(*read), FeatureUnion(found), _chain(*first))
 
 

@@ -85,8 +85,8 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         """As scikit-learn's, but it keeps no tree."""
         forest = self._forest()
         if forest not in _importances:
-            trees = _trees.snapshot(self.estimators_)
-            each = [tree.feature_importances_ for tree in trees if tree.tree_.node_count > 1]
+            trees = zip(_trees.snapshot(self.estimators_), forest.outline.columns_by_tree())
+            each = [numpy.bincount(own, tree.feature_importances_) for tree, own in trees if tree.tree_.node_count > 1]
             means = numpy.mean(each, axis=0) if each else numpy.zeros(self.n_features_in_)
             _importances[forest] = means / means.sum() if each else means
         return _importances[forest].copy()
@@ -123,7 +123,7 @@ class Serving(BaseEstimator):  # type: ignore[misc]
             def matrix_for(batch: int) -> Array:
                 matrix, misses = for_predicting(X, names, features or names, batches[batch].categories)
                 noted.extend((name, batch, own) for name, own in misses.items())
-                return matrix
+                return batches[batch].widened(matrix)
 
             found = walk(forest.held_groves(), matrix_for, self._threads())
             warn_of_misses(noted)
@@ -205,8 +205,9 @@ def _model_in(saved: Saved, kind: Any, run: Run | None) -> Any:
         model.feature_names_in_ = numpy.array(outline.features, object)
     if outline.classes is not None:
         model.classes_, model.n_classes_ = outline.classes, len(outline.classes)
-    convert = partial(_trees.from_plain, model._unfitted(), outline.feature_count)
-    model._take(_trees.LazyTrees.of(range(outline.tree_count), lambda k: convert(saved.tree(k))), list(outline.batches))
+    convert = partial(_trees.from_plain, model._unfitted())
+    trees = _trees.LazyTrees.of(range(outline.tree_count), lambda k: convert(len(saved.columns[k]), saved.tree(k)))
+    model._take(trees, list(outline.batches))
     return model
 
 

@@ -103,8 +103,13 @@ class Training(ExitStack):
         self._summary, self._fingerprint = self._census.summary, self._census.digest
         return self._census
 
-    def rank(self, categories: dict[int, str], classes: int, texts: Sequence[Texts]) -> dict[int, Ranks]:
-        """The categories' names are by the numbers of their features. `texts` are theirs if the rows are held."""
+    def rank(
+        self, categories: dict[int, str], classes: int, texts: Sequence[Texts]
+    ) -> tuple[dict[int, Ranks], Summary]:
+        """The categories' names are by the numbers of their features. `texts` are theirs if the rows are held.
+
+        From then on, the table's features include the categories' further columns.
+        """
         from .._categories.ranks import Ranks
         from .._forest.categories import Unranked, orders_of
 
@@ -119,7 +124,8 @@ class Training(ExitStack):
             orders = orders_of(here, "", [whole], 0, self._summary, classes, categories)
             rows = whole.ranked(here.desk, orders, is_last_use=True)
             self._held = rows._replace(features=numpy.ascontiguousarray(rows.features))
-        return {feature: Ranks.of(order) for feature, order in orders.by_feature.items()}
+        self._summary = self._summary._replace(feature_count=self._summary.feature_count + orders.further_count)
+        return {feature: Ranks.of(order) for feature, order in orders.by_feature.items()}, self._summary
 
     def weigh(self, class_weight: Any, classes: Array, all_classes: Array) -> Summary:
         """After `rank`, since a rare class's heavy rows would make a value's mean seem surer than it is."""
@@ -129,7 +135,7 @@ class Training(ExitStack):
             return self.hold(held.weighed(self._factors))
         self._factors = factors_for(class_weight, classes, all_classes, self._census.class_totals)
         self._census.weigh(self._factors)
-        self._summary = self._census.summary
+        self._summary = self._census.summary._replace(feature_count=self._summary.feature_count)
         return self._summary
 
     def usual_growth(self) -> str:
