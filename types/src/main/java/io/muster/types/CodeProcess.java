@@ -19,9 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +69,16 @@ public final class CodeProcess implements AutoCloseable {
     private interface Request<T> {
         T make() throws Ended;
     }
+
+    /** One jar in a release, and a folder or jar for each module in a user's tests. */
+    private final List<LoadedPath> classes = Stream.of(
+                    CodeRunner.class, Contract.class, Program.class, Refusal.class, Values.class)
+            .map(type -> Objects.requireNonNull(type.getProtectionDomain().getCodeSource())
+                    .getLocation())
+            .map(location -> Path.of(URI.create(location.toString())))
+            .distinct()
+            .map(LoadedPath::new)
+            .toList();
 
     private final Path java;
     private @Nullable Child child;
@@ -221,13 +231,13 @@ public final class CodeProcess implements AutoCloseable {
 
     /** A process that does not greet has failed before any deployed code could be the cause. */
     private void start() {
-        List<String> command = new ArrayList<>(JVM_FLAGS);
-        command.addFirst(java.toString());
-        command.addAll(List.of("-cp", classPath(), CodeRunner.class.getName()));
-        ProcessBuilder builder = new ProcessBuilder(command);
-        // Only the encoding of file names is kept, for the class path. The rest may hold secrets and JVM flags.
-        builder.environment().keySet().retainAll(List.of("LANG", "LC_ALL", "LC_CTYPE", "LD_LIBRARY_PATH"));
         try {
+            List<String> command = new ArrayList<>(JVM_FLAGS);
+            command.addFirst(java.toString());
+            command.addAll(List.of("-cp", classPath(), CodeRunner.class.getName()));
+            ProcessBuilder builder = new ProcessBuilder(command);
+            // Only the encoding of file names is kept, for the class path. The rest may hold secrets and JVM flags.
+            builder.environment().keySet().retainAll(List.of("LANG", "LC_ALL", "LC_CTYPE", "LD_LIBRARY_PATH"));
             Process process = builder.start();
             Thread.ofPlatform().name("code-watchdog").daemon().start(() -> watch(process));
             Thread.ofPlatform().name("code-errors").daemon().start(() -> passOnErrors(process));
@@ -276,13 +286,11 @@ public final class CodeProcess implements AutoCloseable {
                 .join();
     }
 
-    /** One jar in a release, and a folder or jar for each module in a user's tests. */
-    private static String classPath() {
-        return Stream.of(CodeRunner.class, Contract.class, Program.class, Refusal.class, Values.class)
-                .map(type -> Objects.requireNonNull(type.getProtectionDomain().getCodeSource())
-                        .getLocation())
-                .map(location -> Path.of(URI.create(location.toString())).toString())
-                .distinct()
-                .collect(Collectors.joining(File.pathSeparator));
+    private String classPath() throws IOException {
+        StringJoiner paths = new StringJoiner(File.pathSeparator);
+        for (LoadedPath loaded : classes) {
+            paths.add(loaded.find().toString());
+        }
+        return paths.toString();
     }
 }

@@ -1,6 +1,8 @@
 package io.muster.types;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** A jar that is about to be deployed, as it compares with the versions of its types that it replaces. */
 public final class NewVersion {
@@ -42,6 +44,22 @@ public final class NewVersion {
                 .filter(path -> FieldHistory.parentOf(path).isEmpty() || before.hasRecordAround(path))
                 .forEach(path -> history.add(type, path, version));
         return gone;
+    }
+
+    /**
+     * The fields of an earlier version that its objects would lose under a deployed jar, also if they have since been added again.
+     * Throws as {@link #replace} does.
+     */
+    public static List<String> fieldsLost(
+            CodeProcess process, String type, byte[] earlierJar, long earlierVersion, byte[] jar) {
+        Map<String, Long> notes = FieldHistory.in(jar).of(type);
+        FieldLayout before = process.fieldsOf(earlierJar, type);
+        List<String> gone = before.pathsNotIn(process.fieldsOf(jar, type));
+        return before.shapes().keySet().stream()
+                .filter(path -> gone.contains(path)
+                        || Stream.of(path, path + FieldHistory.DROPPED)
+                                .anyMatch(note -> notes.getOrDefault(note, 0L) > earlierVersion))
+                .toList();
     }
 
     /** What to deploy. */

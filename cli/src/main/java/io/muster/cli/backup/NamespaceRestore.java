@@ -13,6 +13,8 @@ import io.muster.state.apply.OperatorMethods;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.NamespaceSieve;
 import io.muster.state.snapshot.NamespaceSurvey;
+import io.muster.types.CodeProcess;
+import io.muster.types.NewVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -104,11 +106,30 @@ final class NamespaceRestore {
                 throw CommandFailure.refused("the namespace has objects of the type " + name + " at version " + version
                         + ", which this cluster lacks: deploy it first, or restore all into a new cluster");
             }
-            if (!isOwnCluster && !type.jar().equals(ByteBuffer.wrap(DeployedType.jarOf(muster, name)))) {
+            byte[] jar = DeployedType.jarOf(muster, name);
+            if (type.jar().equals(ByteBuffer.wrap(jar))) {
+                return;
+            } else if (!isOwnCluster) {
                 throw CommandFailure.refused("the type " + name + " has another jar here than in the cluster that was"
                         + " backed up, so its objects could lose fields: restore all into a new cluster");
             }
+            requireFields(name, type, jar);
         });
+    }
+
+    /** Whoever deployed with --drop-fields gave up the values of the live objects, and not those of a backup. */
+    private static void requireFields(String name, NamespaceSurvey.SavedType saved, byte[] deployedJar) {
+        String harm;
+        try (CodeProcess process = new CodeProcess()) {
+            List<String> lost = NewVersion.fieldsLost(process, name, saved.jar().array(), saved.version(), deployedJar);
+            if (lost.isEmpty()) {
+                return;
+            }
+            harm = "has dropped the fields " + lost + " since the backup, so its objects would lose them";
+        } catch (IllegalArgumentException e) {
+            harm = "cannot be compared with its version in the backup, as " + e.getMessage();
+        }
+        throw CommandFailure.refused("the type " + name + " " + harm + ": restore all into a new cluster");
     }
 
     private void load(Ranges ranges, long generation) throws IOException {

@@ -224,6 +224,10 @@ class BackupIT {
     void aNamespaceDoesNotTakeAnotherClustersTypeOfTheSameNameForItsOwn() throws Exception {
         Path books = folder.resolve("books.backup");
         Path original = UserJars.ledger(folder, "ledger", "return total += amount;");
+        Path renamed = UserJars.build(folder, "Ledger", """
+                    @SharedType("ledger") public interface Ledger { long add(long amount); }
+                    class Book implements Ledger { long sum; public long add(long amount) { return sum += amount; } }
+                    """);
         try (LocalCluster source = LocalCluster.create(folder.resolve("source"), 1)) {
             Shell shell = shellOf(source);
             shell.run("deploy", original).succeeds();
@@ -235,13 +239,14 @@ class BackupIT {
             shell.run("restore --namespace books --as again", books).succeeds();
             assertThat(shell.run("call ledger book add 1 --namespace again").succeeds())
                     .isEqualToIgnoringNewLines("9");
+
+            shell.run("deploy --drop-fields", renamed).succeeds();
+            shell.run("restore --namespace books --as third", books).fails(1, "has dropped the fields [total]");
+            shell.run("deploy --drop-fields", original).succeeds();
+            shell.run("restore --namespace books --as third", books).fails(1, "has dropped the fields [total]");
         }
         try (LocalCluster other = LocalCluster.create(folder.resolve("other"), 1)) {
             Shell shell = shellOf(other);
-            Path renamed = UserJars.build(folder, "Ledger", """
-                    @SharedType("ledger") public interface Ledger { long add(long amount); }
-                    class Book implements Ledger { long sum; public long add(long amount) { return sum += amount; } }
-                    """);
             shell.run("restore --namespace books", books).fails(1, "deploy it first");
             shell.run("deploy", renamed).succeeds();
             shell.run("restore --namespace books", books).fails(1, "another jar");

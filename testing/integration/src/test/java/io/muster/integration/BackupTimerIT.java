@@ -1,5 +1,6 @@
 package io.muster.integration;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.cli.local.LocalCluster;
@@ -22,7 +23,7 @@ class BackupTimerIT extends LocalClusterFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void itTakesABackupAndKeepsAWeekOfThem(boolean isSecured) throws Exception {
+    void itKeepsItsClustersSevenNewestBackupsAndAllOfAnothers(boolean isSecured) throws Exception {
         new Shell(scratch)
                 .run(
                         "local start --nodes 1" + (isSecured ? " --secure" : ""),
@@ -37,24 +38,37 @@ class BackupTimerIT extends LocalClusterFixture {
             Files.createSymbolicLink(etc.resolve("node"), cluster.credentials().node());
         }
         Path kept = Files.createDirectory(scratch.resolve("kept"));
-        leave(kept.resolve("6-days.backup"), 6);
-        leave(kept.resolve("8-days.backup"), 8);
-        leave(kept.resolve("killed.backup.123.partial"), 2);
+        String[] variables = {
+            "STATE_DIRECTORY=" + kept, "MUSTER_CLUSTER=" + cluster.node(0).address()
+        };
 
-        runUnit(
-                etc,
-                "STATE_DIRECTORY=" + kept,
-                "MUSTER_CLUSTER=" + cluster.node(0).address());
+        runUnit(etc, variables);
 
-        assertThat(kept.toFile().list())
-                .hasSize(2)
-                .contains("6-days.backup")
-                .anyMatch(name -> name.matches("\\d{4}-\\d\\d-\\d\\d\\.backup"));
+        Path taken = kept.resolve(kept.toFile().list()[0]);
+        String own = Files.readString(taken, ISO_8859_1);
+        Files.delete(taken);
+        List<String> expected = new ArrayList<>();
+        for (int day = 11; day <= 19; day++) {
+            leave(kept.resolve("2020-02-" + day + ".backup"), own, 30 - day);
+            leave(
+                    kept.resolve("2020-01-" + day + ".backup"),
+                    own.substring(0, 20) + "lost-" + own.substring(20),
+                    60 - day);
+            expected.add("2020-01-" + day + ".backup");
+            if (day >= 14) {
+                expected.add("2020-02-" + day + ".backup");
+            }
+        }
+        leave(kept.resolve("killed.backup.123.partial"), "", 2);
+
+        runUnit(etc, variables);
+
+        assertThat(kept.toFile().list()).hasSize(expected.size() + 1).containsAll(expected);
     }
 
-    private static void leave(Path file, int daysAgo) throws Exception {
-        Files.setLastModifiedTime(
-                Files.createFile(file), FileTime.from(Instant.now().minus(Duration.ofDays(daysAgo))));
+    private static void leave(Path file, String content, int daysAgo) throws Exception {
+        Files.writeString(file, content, ISO_8859_1);
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(daysAgo))));
     }
 
     private static void runUnit(Path etc, String... variables) throws Exception {
