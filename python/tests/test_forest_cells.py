@@ -153,8 +153,7 @@ def test_a_row_has_one_prediction(tmp_path, kind, gap):
         models["pandas's reading"] = forest().fit(frames["CSV in pandas"], table.y, exclude=["y"])
     elif not are_times:
         read = frames["CSV in pandas"].astype({"code": "category"})
-        if read.code.dtype.categories.dtype.kind != "f" or kind != "long integers":  # pandas has rounded those.
-            models["pandas's reading"] = forest().fit(read, table.y, exclude=["y"])
+        models["pandas's reading"] = forest().fit(read, table.y, exclude=["y"])
     if are_times:
         with pytest.raises(ValueError, match="column 'code' must hold text, but holds"):
             models["Arrow"].score(files.pop("polars's Parquet"), "y")
@@ -392,7 +391,7 @@ def test_a_warm_start_knows_its_category_in_a_file_of_digits(tmp_path):
     assert model.set_params(n_estimators=2).fit(tmp_path / "new", "y").predict(pandas.DataFrame({"code": [7]})) == 0
 
 
-@pytest.mark.parametrize("line", ["1,oak,2\n", '[{"x": 1, "y": 2}, {"x": 3, "y": 4}]'])
+@pytest.mark.parametrize("line", ["1,oak,2\n", "1,y,2", '[{"x": 1, "y": 2}, {"x": 3, "y": 4}]'])
 def test_a_file_of_one_line_that_is_no_header_is_refused(tmp_path, line):
     for number in range(40):
         (tmp_path / f"{number:02}").write_text(line if number == 1 else "x,code,y\n1,oak,2\n")

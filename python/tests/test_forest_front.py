@@ -71,7 +71,7 @@ def test_remote_files_are_read_side_by_side_only_if_they_are_small(tmp_path, mon
     monkeypatch.setattr(
         Table, "read", lambda *all: (threads.add(threading.get_ident()), together.wait(60), read(*all))[2]
     )
-    assert [each.piece for each in files._count(staff.Desk(shelf.Shelf(), memory), own, pieces)] == pieces
+    assert [each.piece for each in files._count(staff.Desk(shelf.Shelf(), memory), own, pieces).found] == pieces
     assert len(threads) == at_once
 
 
@@ -331,8 +331,8 @@ def test_the_driver_loads_no_loop_beside_its_own_work(run, lake, monkeypatch, gr
 def test_a_file_that_changes_between_two_readings_fails_the_fit(lake, monkeypatch):
     read, seen = files.Reading.of, set()
 
-    def changing(table, piece):
-        reading = read(table, piece)
+    def changing(table, cells, texts):
+        reading, piece = read(table, cells, texts), (cells.url, cells.rows_before)
         reading.rows.features[0, 0] += piece in seen
         seen.add(piece)
         return reading

@@ -406,3 +406,14 @@ def test_a_long_csv_file_is_one_piece_of_which_the_driver_reads_the_head(tmp_pat
     table, (piece,) = opened(tmp_path, exclude=["note"], piece_bytes=1 << 20)
     assert sum(fetched) < 2 << 20
     assert table.read(piece).row_count == 300_000
+
+
+@pytest.mark.parametrize("number", [0, 1], ids=["that the driver looks at", "that it does not"])
+def test_a_csv_file_beside_parquet_files_is_read_once(tmp_path, fetched, number):
+    for other in range(40):
+        TABLE[["a", "label"]].to_parquet(tmp_path / f"{other:02}")
+    size = (tmp_path / f"{number:02}").write_text("a,label\n" + f"1,{'x' * 500}\n" * 40_000)
+    table, pieces = opened(tmp_path, piece_bytes=size // 5)
+    fetched.clear()
+    assert sum(table.read(piece).row_count for piece in pieces) == 39 * len(TABLE) + 40_000
+    assert size < sum(fetched) < 1.5 * size

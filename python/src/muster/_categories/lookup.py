@@ -9,6 +9,7 @@ import re
 from collections.abc import Sequence
 from decimal import Decimal
 from functools import partial
+from itertools import filterfalse
 from typing import Any, Callable, NamedTuple
 
 import numpy
@@ -28,8 +29,10 @@ _FILLING = re.compile(
     |\.0(?=,\ |[)\]]$)  # An interval's whole ends.""",
     re.VERBOSE,
 )
-#: pandas's reader and spreadsheets change the last digits of a longer one.
-_LONG_FRACTION, _ROUNDED = 15, "{:.12g}".format
+#: pandas's reader and spreadsheets change the last digits of a longer number.
+_LONG, _ROUNDED = 15, "{:.12g}".format
+_LARGEST_EXACT = 2**53
+_PLAIN = re.compile(r"[1-9][0-9]{0,14}")
 _ALL_GAPS = dict.fromkeys((*GAPS, *WORDS_FOR_GAPS))
 _LARGEST_FLOAT32 = float(numpy.finfo(numpy.float32).max)
 
@@ -59,9 +62,12 @@ class Lookup:
         numbers, only_number = sorted(filter(NUMBER.fullmatch, by_value), key=len), partial(_NO_NUMBER.sub, "NaN")
         if numbers:
             self.ways.append(Way([only_number, Decimal], self._by_number(numbers)))
-        if fractions := [value for value in numbers if len(value) > _LONG_FRACTION and not float(value).is_integer()]:
+        if fractions := [value for value in numbers if len(value) > _LONG and not float(value).is_integer()]:
             rounded = {_ROUNDED(float(value)): by_value[value] for value in reversed(fractions)}
             self.ways.append(Way([only_number, float, _ROUNDED], rounded))
+        long = [value for value in numbers if len(value) > _LONG and abs(float(value)) > _LARGEST_EXACT]
+        if long and all(Decimal(value) == float(value) for value in long):  # pandas has rounded them beside a gap.
+            self.ways.append(Way([only_number, float], {float(value): by_value[value] for value in reversed(long)}))
 
     def _gaps_and_truths(self) -> dict[str, int]:
         ranks: dict[str, int] = {}
@@ -72,12 +78,16 @@ class Lookup:
                 ranks.update(dict.fromkeys(spellings, self._claim(spellings[0], value)))
         return ranks
 
-    def _by_number(self, numbers: list[str]) -> dict[Decimal, int]:
-        ranks = {(key := Decimal(value)): self._claim(key, value) for value in numbers}
-        for value in numbers:
-            for spelling in _as_floats(value):
-                if (key := Decimal(spelling)) != Decimal(value):
-                    ranks[key] = self._claim(key, value)
+    def _by_number(self, numbers: list[str]) -> dict[Any, int]:
+        """An integer finds the decimal that it equals, and takes a third of the room."""
+        ranks: dict[Any, int] = {int(value): self._by_value[value] for value in filter(_PLAIN.fullmatch, numbers)}
+        others = list(filterfalse(_PLAIN.fullmatch, numbers))
+        claims = [(Decimal(value), value) for value in others]
+        claims += [(Decimal(own), value) for value in others for own in _as_floats(value)]
+        for key, value in claims:
+            if key in ranks and key not in self._first:
+                self._first[key] = str(int(key))
+            ranks[key] = self._claim(key, value)
         return ranks
 
     def _claim(self, key: object, value: str) -> int:
@@ -93,8 +103,6 @@ class Lookup:
 
 def _as_floats(value: str) -> Sequence[str]:
     """Beside a gap, pandas rounds a long code. And a fraction of 32 bits is spelt at length once it is widened."""
-    if len(value) < 8 and value.isdigit():
-        return ()
     wide = float(value)
     if wide.is_integer() or abs(wide) > _LARGEST_FLOAT32:
         return [repr(wide)]

@@ -160,7 +160,7 @@ def _looks_at(files: list[File], table: Table) -> list[_Look]:
         with naming(file.url):
             place = Place.of(file.url, "until refused")
             with opened(file, place, table.landmark_in(file), only_head=True) as contents:
-                return _Look(file, contents) if table.has_rows(contents) else None
+                return _Look(file, contents) if table.has_rows(contents, file) else None
 
     with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
         return list(filter(None, threads.map(look, files)))

@@ -60,13 +60,13 @@ class CsvFile:
         return _tidy(name) if _tidy(name) in self._place_of else self._by_folded.get(_tidy(name).casefold(), name)
 
     def read(self, names: Sequence[str], texts: Collection[str], share: tuple[int, int]) -> tuple[Any, int]:
-        """As a `ParquetFile` does, but every cell is text, and the first share has all the rows."""
+        """As a `ParquetFile` does, but every cell is text, and only the first share may be asked for."""
         places = [self._place_of[name] for name in names]
         if b'"' in self._body:
             numeric = [self._place_of[name] for name in names if name not in texts]
             self._refuse_swallowed_rows(self._table_for(places), places, numeric)
         schema = pyarrow.schema([pyarrow.field(name, pyarrow.string(), metadata=UNDECLARED) for name in names])
-        return pyarrow.Table.from_arrays(self.columns(names), schema=schema).slice(0, 0 if share[0] else None), 0
+        return pyarrow.Table.from_arrays(self.columns(names), schema=schema), 0
 
     def columns(self, names: Sequence[str]) -> list[Any]:
         table, columns = self._table_for([self._place_of[name] for name in names]), []

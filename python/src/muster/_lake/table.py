@@ -87,19 +87,23 @@ class Table(NamedTuple):
         folders = partitions_of(file.url)
         return next((name for name in self.names if name not in folders), None)
 
-    def has_rows(self, contents: ParquetFile | CsvFile) -> bool:
+    def has_rows(self, contents: ParquetFile | CsvFile, file: File) -> bool:
         if isinstance(contents, ParquetFile):
             return not contents.is_empty
         if not self.label:
             contents.keep_rows_of_gaps(set(map(contents.spelling_of, self.features)))
-        is_header = not set(contents.names).isdisjoint(map(contents.spelling_of, self.names))
-        if contents.is_empty and any(contents.names) and not is_header:
+        if not contents.is_empty:
+            return True
+        wanted = [contents.spelling_of(name) for name in self.names if name not in partitions_of(file.url)]
+        named = set(contents.names).intersection(wanted)
+        is_header = 2 * len(named) > min(len(wanted), len(contents.names))
+        if wanted and any(contents.names) and not is_header:
             raise ValueError(f"it has one line, which is no header of {listed(self.names)}: {listed(contents.names)}")
-        return not contents.is_empty
+        return False
 
     def cells_in(self, contents: ParquetFile | CsvFile, piece: Piece) -> Cells:
         names = list(dict.fromkeys((*self.features, *self.special, *self.kept)))
-        if not self.has_rows(contents) or (piece.number and not isinstance(contents, ParquetFile)):
+        if not self.has_rows(contents, piece.file) or (piece.number and not isinstance(contents, ParquetFile)):
             nothing = pyarrow.Table.from_arrays([pyarrow.nulls(0)] * len(names), names)
             return Cells(nothing, self.label, self.weight, str(piece))
         own = self.spellings_in(contents, piece.file)
