@@ -39,4 +39,19 @@ The price is that a spoilt column is refused only after the census, unless the d
 
 ## Costs
 
-COSTS
+These are CPU milliseconds in one process, the least of four calls, in three alternating runs of each release on a busy machine. Runs of the same code differed by up to 40%.
+
+| Job | 0.7.0 | Now |
+|---|---|---|
+| Census of 10 Parquet files, 500,000 rows of 20 numbers | 116-133 | 115-137 |
+| Census of 30 Parquet files of 1,000 columns | 1,779-2,047 | 1,703-2,118 |
+| Census of 500 small Parquet files | 583-689 | 605-769 |
+| Census of 10 CSV files, 125,000 rows of 20 numbers | 395-511 | 311-401 |
+| Census of 10 CSV files, 300,000 rows with two text columns | 469-589 | 562-615 |
+| `predict_to` on the first of those | 105-137 | 115-129 |
+| `predict_to` on the CSV files with text | 356-471 | 377-459 |
+| `predict` on 500,000 rows of 20 numbers, from pandas | 7.1-9.9 | 6.8-9.8 |
+| The same from Arrow | 24-31 | 9-11 |
+| `predict` on one row of pandas | 0.5-0.8 | 0.3-0.5 |
+| The pipeline on 300,000 rows with two categories, one of digits | 302-493 | 643-911 |
+| The pipeline on one such row | 40-46 | 6-8 |

@@ -36,7 +36,8 @@ class CsvFile:
         data = data.replace(b"\xef\xbb\xbf", b"")  # Files that were joined have a byte-order mark each.
         self._separator, self.names, end = _header_in(data, landmark)
         self._lines_before = len(_LINE.findall(data, 0, end))
-        self._body = _with_quotes_doubled(data[end:], self._separator)
+        self._has_quotes = data.find(b'"', end) >= 0  # One byte is found much faster than two.
+        self._body = _with_quotes_doubled(data[end:], self._separator) if self._has_quotes else data[end:]
         #: None drops every row of gaps, since it has no label.
         self._features: Collection[str] | None = None
         self._table: Any = None
@@ -62,7 +63,7 @@ class CsvFile:
     def read(self, names: Sequence[str], texts: Collection[str], share: tuple[int, int]) -> tuple[Any, int]:
         """As a `ParquetFile` does, but every cell is text, and only the first share may be asked for."""
         places = [self._place_of[name] for name in names]
-        if b'"' in self._body:
+        if self._has_quotes:
             numeric = [self._place_of[name] for name in names if name not in texts]
             self._refuse_swallowed_rows(self._table_for(places), places, numeric)
         schema = pyarrow.schema([pyarrow.field(name, pyarrow.string(), metadata=UNDECLARED) for name in names])
@@ -92,10 +93,11 @@ class CsvFile:
         if self._has_empty_lines_for_gaps:
             body = re.sub(rb"(?:\r\n?|\n)\Z", b"", body.replace(b"\r\r\n", b"\r\n"))
         else:  # Without the lines of spaces at the end. The last cell keeps its own.
-            end = len(body.rstrip(b" \r\n"))
-            body = body[: len(body) - len(body[end:].lstrip(b" "))]
+            stripped = body.rstrip(b" \r\n")
+            body = stripped + re.split(rb"[\r\n]", body[len(stripped) :], maxsplit=1)[0]
         padded = re.compile(rb'(?:^|[\r\n%b]) +"' % re.escape(self._separator.encode()))
-        if not (b' "' in body and padded.search(body) and padded.search(_quoted(self._separator).sub(b"", body))):
+        may_be_padded = self._has_quotes and b' "' in body and padded.search(body)
+        if not (may_be_padded and padded.search(_quoted(self._separator).sub(b"", body))):
             with suppress(pyarrow.ArrowInvalid):
                 return self._as_bytes(body)
         try:

@@ -35,17 +35,19 @@ def kept_in(cells: Cells, names: Iterable[str], schema: Any = None) -> Any:
     fields, columns = [], []
     for name in names:
         own, column = cells.arrow.field(name), cells.arrow[name]
-        field = _own_field(own, column) if schema is None else schema.field(name)
+        field = _narrowest(own, column) if schema is None else schema.field(name)
         if (cast := _cast_unchanged(column, field.type)) is None:
             if not {kind_of(_decoded(own)), kind_of(field)} <= {"number", "text"} or is_text(field.type):
                 raise ValueError(f"{cells.url}: column {name!r} does not fit other files' type, {field.type}")
-            field, cast = pyarrow.field(name, _TEXT), column.cast(_TEXT)
+            cast = column if is_text(column.type) else column.cast(_TEXT)
+            field = pyarrow.field(name, cast.type)
         fields.append(field)
         columns.append(cast)
     return pyarrow.Table.from_arrays(columns, schema=pyarrow.schema(fields))
 
 
-def _own_field(field: Any, column: Any) -> Any:
+def _narrowest(field: Any, column: Any) -> Any:
+    """That may hold the column."""
     if field.metadata == OF_A_FOLDER:  # Another night's folders may not all be numbers.
         return field.remove_metadata()
     if field.metadata != UNDECLARED:
@@ -54,10 +56,8 @@ def _own_field(field: Any, column: Any) -> Any:
 
     if column.null_count == len(column):
         return pyarrow.field(field.name, pyarrow.null())
-    if compute.all(compute.match_substring_regex(column, _WHOLE)).as_py():
-        return pyarrow.field(field.name, pyarrow.int64())
-    is_float = _cast_unchanged(column, pyarrow.float64()) is not None
-    return pyarrow.field(field.name, pyarrow.float64()) if is_float else field.remove_metadata()
+    are_whole = compute.all(compute.match_substring_regex(column, _WHOLE)).as_py()
+    return pyarrow.field(field.name, pyarrow.int64() if are_whole else pyarrow.float64())
 
 
 def _cast_unchanged(column: Any, kind: Any) -> Any:
@@ -84,8 +84,11 @@ def _are_spellings_of(cells: Any, floats: Any) -> bool:
 
     if not compute.all(compute.is_finite(floats)).as_py():
         return False
+    spelt = floats.cast(cells.type)
+    differs = compute.not_equal(cells, spelt)
+    cells, spelt = cells.filter(differs), spelt.filter(differs)
     plain = compute.replace_substring_regex(cells, r"^(-?[0-9]+)\.0$", r"\1")
-    others = cells.filter(compute.not_equal(plain, floats.cast(cells.type))).unique()
+    others = cells.filter(compute.not_equal(plain, spelt)).unique()
     return all(cell in (repr(float(cell)), f"{float(cell):.0f}") for cell in (each.as_py() for each in others))
 
 
