@@ -12,5 +12,6 @@
     <dependency><groupId>io.muster</groupId><artifactId>muster-replication</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.muster</groupId><artifactId>muster-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.muster</groupId><artifactId>muster-placement</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
   </dependencies>
 </project>

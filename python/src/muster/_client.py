@@ -11,7 +11,7 @@ from ._chain import AsyncChainBlock, BlockingChainBlock, Chain
 from ._engine.engine import Engine
 from ._engine.request import Options, Request
 from ._engine.settings import Nodes, Settings, cluster_and_addresses, numpy_finder
-from ._errors import MusterError, without_secrets
+from ._errors import MusterError, remember_token, without_secrets
 from ._followed_file import Followed
 from ._handle import Asyncio, Blocking, Form, Handle, checked_deadline, millis, remote, with_wait_limit
 from ._namespaces import Namespace, Namespaces
@@ -63,7 +63,7 @@ class BaseClient(Objects[Form]):
             vectors: What arrays come back as. "auto" is NumPy's if that is imported, or else the standard library's.
         """
         tls, current_token = _credentials(credentials, tls, token)
-        token = current_token()
+        remember_token(token := current_token())
         if len(token.encode()) > frames.MAX_TOKEN_BYTES:
             raise ValueError(f"an auth token can have {frames.MAX_TOKEN_BYTES} bytes at most")
         if namespace is None:
@@ -336,6 +336,7 @@ def _credentials(
     folder: str | os.PathLike[str] | None, tls: ssl.SSLContext | str | os.PathLike[str] | None, token: str | None
 ) -> tuple[ssl.SSLContext | str | os.PathLike[str] | None, Followed]:
     """Arguments come before the environment, and in each a file and a token come before a folder."""
+    remember_token(os.environ.get("MUSTER_TOKEN", "").strip())  # A worker may have its driver's there.
     if folder is None:
         token = os.environ.get("MUSTER_TOKEN") or None if token is None else token
         if tls is None:

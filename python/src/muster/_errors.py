@@ -54,8 +54,27 @@ _TOKEN = r"(run\.[\w-]+\.|(?<![0-9a-f])[0-9a-f]{6}(?=[0-9a-f]{58}))([0-9a-f]{32,
 _DIGITS_TO_ZERO = str.maketrans("123456789abcdef", "0" * 15)
 
 
+#: No node takes a shorter token, and a short word would be found everywhere.
+_SHORTEST_TOKEN = 16
+#: The tokens that this process has held and that their form does not give away, the longest first.
+_known_tokens: list[str] = []
+
+
+def remember_token(token: str) -> None:
+    """Has it hidden from now on, whatever its form, also in all that the package logs."""
+    if len(token) >= _SHORTEST_TOKEN:
+        from ._masked_log import mask_the_log
+
+        mask_the_log(without_secrets)
+        if not without_secrets(token).endswith("*" * 58) and token not in _known_tokens:
+            # A token may hold a quote or a backslash, which an error's repr escapes.
+            _known_tokens[:] = sorted({*_known_tokens, token, repr(token)[1:-1]}, key=len, reverse=True)
+
+
 def without_secrets(text: str) -> str:
     """Errors often quote what they were given. A token looks like a digest, so six digits stay to tell that by."""
+    for token in _known_tokens[:]:
+        text = text.replace(token, "*" * len(token))
     if "0" * 32 not in text.translate(_DIGITS_TO_ZERO):  # Which spares most programs the import.
         return text
     import re

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
-from .._errors import FIRST_UNKNOWN, Status
+from .._errors import FIRST_UNKNOWN, Status, remember_token
 from .._wire import frames
 from .address_proof import AddressProof
 from .addresses import Addresses
@@ -260,7 +260,8 @@ class Home:
             hedge = _QUICK_HEDGE_AFTER
         self._next_attempt_at = now + hedge * (1000 + draw(250)) / 1000
         channel = Channel(address, self, self._sender, now)
-        channel.send(frames.hello(self._sender.settings.token()))
+        remember_token(token := self._sender.settings.token())  # Its file may have changed.
+        channel.send(frames.hello(token))
         self._attempts.append(channel)
         self.changed.append(channel)
 

@@ -25,7 +25,8 @@ public final class Credentials {
 
     private Credentials(Supplier<Tls> tls, Supplier<String> token) {
         this.tls = tls;
-        this.token = token;
+        this.token = () -> Secrets.remember(token.get());
+        Secrets.remember(token.get());
     }
 
     /** Reads the {@code worker} or {@code operator} folder that {@code muster secure} made. */

@@ -16,6 +16,7 @@ import io.muster.state.api.GroupState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -33,6 +34,7 @@ record RelayGateway(
         GroupState.Factory states,
         ClusterVersion version,
         Supplier<Map<String, Long>> tenantQuotas,
+        LongSupplier wallClock,
         OwnCalls userCalls)
         implements RelayNode {
     /** Answers calls of the node's own type. */
@@ -43,6 +45,11 @@ record RelayGateway(
     @Override
     public String clusterId() {
         return map.get().clusterId();
+    }
+
+    @Override
+    public long wallClockMillis() {
+        return wallClock.getAsLong();
     }
 
     @Override

@@ -63,6 +63,7 @@ public final class FakeCluster {
     };
     private final GroupStates states = new GroupStates(SystemTypes.all(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS);
     private long nextNumber;
+    public Map<String, Long> tenantQuotas = Map.of();
     public double faultRate;
     public long now;
     public long copies;

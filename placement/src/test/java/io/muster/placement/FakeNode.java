@@ -92,6 +92,11 @@ public final class FakeNode implements LocalNode {
     }
 
     @Override
+    public Map<String, Long> tenantQuotas() {
+        return cluster.tenantQuotas;
+    }
+
+    @Override
     public long limitBytes() {
         return limitBytes;
     }

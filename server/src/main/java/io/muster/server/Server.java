@@ -107,6 +107,7 @@ public final class Server implements PeerNetwork.Receiver {
                 .withHousekeeping(HousekeepingSettings.defaults()
                         .withGraceMillis(settings.repairAfter().toMillis()));
         node = new Node(identity, folder.contents(), nodeSettings, environment);
+        security.onFolderTaken();
         node.reportCredentials(security::status);
         node.enforceTenantQuotas(security::tenantQuotas);
         if (settings.staysAlone()) {

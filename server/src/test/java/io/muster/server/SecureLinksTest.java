@@ -26,11 +26,14 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 @Tag("slow")
@@ -58,6 +61,27 @@ class SecureLinksTest {
                 bob.send(ada, large);
                 assertThat(ada.nextPacket()).isEqualTo(large);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLinkClosesWhenEitherEndTakesUpAnotherCertificate(boolean dials, @TempDir Path bobs) throws Exception {
+        try (Stream<Path> files = Files.list(ours.node())) {
+            for (Path file : files.toList()) {
+                Files.copy(file, bobs.resolve(file.getFileName()));
+            }
+        }
+        try (Endpoint ada = node(0, read(ours));
+                Endpoint bob = node(1, TlsSecurity.read(bobs, bobs))) {
+            (dials ? ada : bob).send(dials ? bob : ada, (byte) 1);
+            (dials ? bob : ada).nextPacket();
+
+            for (String file : List.of("ca.pem", "node.key", "node.pem")) {
+                takeTheirs(file);
+            }
+
+            assertThat(bob.brokenLinks.take()).isZero();
         }
     }
 

@@ -18,7 +18,7 @@ public final class StandardText {
 
     public static void writeUtf8() {
         System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
-        System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+        System.setErr(new MaskedStream(new FileOutputStream(FileDescriptor.err)));
     }
 
     public static boolean isGarbled(String argument) {

@@ -56,11 +56,15 @@ final class Admission {
     private final BatcherPort ownCalls;
     private final long staleStampMillis;
     final TenantDesk tenants;
+    final LookDesk looks;
+    final NamespaceAudit audit;
 
     Admission(RelayNode home, BatcherPort ownCalls, long staleStampMillis) {
         this.ownCalls = ownCalls;
         this.home = home;
-        tenants = new TenantDesk(ownCalls, home);
+        tenants = new TenantDesk(ownCalls);
+        looks = new LookDesk(ownCalls, home, tenants);
+        audit = new NamespaceAudit(ownCalls, home);
         this.staleStampMillis = staleStampMillis;
     }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reach {
     private static final byte[] NAMESPACES_TYPE = SystemTypes.NAMESPACES.getBytes(StandardCharsets.UTF_8);
-    private static final Set<String> NAME_LOOKUPS = Set.of("find", "resolve");
+    static final Set<String> NAME_LOOKUPS = Set.of("find", "resolve");
     private static final Set<String> READ_BY_MONITORS =
             Set.of("find", "list", "limits", "explain", SystemTypes.RUNS, SystemTypes.RUN_REPORT);
     private static final Set<String> LISTINGS = Set.of("list", "limits", SystemTypes.RUNS);
@@ -37,6 +37,9 @@ final class Reach {
             return Status.DENIED.result("a run token reaches only the objects of its namespace, " + run.name());
         } else if (role.isMonitor() && !isForMonitors(call)) {
             return Status.DENIED.result("a monitor's token only looks at the cluster, and reaches no object");
+        } else if (role.isMonitor() && isAboutNamespaces(call) && call.kind() > CallHeader.GENERATED) {
+            return Status.DENIED.result(
+                    "a monitor's token stores nothing, so its calls can have no step or chosen number");
         } else if (prefix != null && home.clusterVersion() == Versions.VERSION_6) { // An old node enforces no quota.
             return Status.DENIED.result(Versions.needsRaise("a tenant's token"));
         }
@@ -107,8 +110,11 @@ final class Reach {
 
     /** These name no namespace and no object. A node keeps its other methods for operators by itself. */
     private static boolean looksAtCluster(CallView call) {
-        return Admission.isForNode(call)
-                || (call.type().toString().equals(Operation.RANGE_TYPE)
-                        && call.method().toString().equals("usage"));
+        return Admission.isForNode(call) || asksForUsage(call);
+    }
+
+    static boolean asksForUsage(CallView call) {
+        return call.type().toString().equals(Operation.RANGE_TYPE)
+                && call.method().toString().equals("usage");
     }
 }

@@ -33,6 +33,11 @@ public interface RelayNode {
 
     long clusterTime();
 
+    /** Unix time, for people to read. */
+    default long wallClockMillis() {
+        return 0;
+    }
+
     /** False until the node has heard a peer or has become a primary. Its own clock may have stood still for long. */
     boolean knowsClusterTime();
 

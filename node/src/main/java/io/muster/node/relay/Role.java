@@ -59,6 +59,11 @@ public record Role(Rank rank, @Nullable Run run, @Nullable String prefix, String
         return rank == Rank.MONITOR;
     }
 
+    /** Whether it is a monitor's, a tenant's or a run's. */
+    public boolean isLimited() {
+        return isMonitor() || prefix != null || run != null;
+    }
+
     public boolean isRevoked() {
         return revoked.getAsBoolean();
     }

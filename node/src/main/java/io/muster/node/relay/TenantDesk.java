@@ -14,10 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +23,7 @@ import org.jspecify.annotations.Nullable;
  * never gets another name, so the directory is asked only about one that the relay has not seen.
  */
 final class TenantDesk {
-    /** A tenth of what a cluster may have. */
-    static final int MOST_NAMESPACES = 1000;
-
+    private static final byte[] TOO_MANY = Status.TOO_LARGE.result(SystemTypes.TOO_MANY_OF_TENANT);
     private static final byte[] GONE = Status.NO_NAMESPACE.result("the namespace has been dropped, or never existed");
     private static final byte[] NOT_CHECKED = Status.NOT_SENT.result("the node could not ask whose namespace that is");
 
@@ -39,7 +35,6 @@ final class TenantDesk {
     private record Waiter(Runnable stuck, Runnable onListed, Verdict onFailure) {}
 
     private final BatcherPort port;
-    private final RelayNode home;
     private final Long2ObjectMap<String> namesByGeneration = new Long2ObjectOpenHashMap<>();
 
     /** Also those that this relay has passed on to be created since it last asked. */
@@ -50,8 +45,7 @@ final class TenantDesk {
 
     private boolean isListing;
 
-    TenantDesk(BatcherPort port, RelayNode home) {
-        this.home = home;
+    TenantDesk(BatcherPort port) {
         this.port = port;
     }
 
@@ -60,23 +54,15 @@ final class TenantDesk {
         if (Reach.isInNamespace(call)) {
             return isKnownAs(prefix, call.namespace());
         }
-        return !creates(call) && !Reach.listsNamespaces(call);
+        return !creates(call);
     }
 
     void judge(CallView call, String prefix, Runnable stuck, Verdict verdict) {
         if (Reach.isInNamespace(call)) {
             judge(call.namespace(), prefix, stuck, verdict);
-        } else if (creates(call)) {
-            String name = Reach.nameIn(call);
-            byte[] refusal =
-                    Status.TOO_LARGE.result("a tenant may have " + MOST_NAMESPACES + " namespaces; drop one first");
-            afterListing(new Waiter(stuck, () -> verdict.accept(takePlace(name, prefix) ? null : refusal), verdict));
-        } else if (call.method().toString().equals("list")) {
-            ask("list", stuck, verdict, all -> ownOf((Map<?, ?>) all, prefix));
-        } else if (call.method().toString().equals("limits")) {
-            ask("limits", stuck, verdict, rows -> withTenantsQuota(ownOf((List<?>) rows, prefix), prefix));
         } else {
-            ask(SystemTypes.RUNS, stuck, verdict, rows -> ownOf((List<?>) rows, prefix));
+            String name = Reach.nameIn(call);
+            afterListing(stuck, () -> verdict.accept(takePlace(name, prefix) ? null : TOO_MANY), verdict);
         }
     }
 
@@ -92,11 +78,11 @@ final class TenantDesk {
         if (namesByGeneration.containsKey(generation)) {
             decide.run();
         } else {
-            afterListing(new Waiter(stuck, decide, verdict));
+            afterListing(stuck, decide, verdict);
         }
     }
 
-    private boolean isKnownAs(String prefix, long generation) {
+    boolean isKnownAs(String prefix, long generation) {
         String name = namesByGeneration.get(generation);
         return name != null && name.startsWith(prefix);
     }
@@ -105,16 +91,16 @@ final class TenantDesk {
         return Reach.isAboutNamespaces(call) && call.method().toString().equals("create");
     }
 
-    /** A name that exists may be a retry's, which only the directory can answer. */
+    /** The directory counts exactly from version 8 on. A name that exists may be a retry's, which only the directory can answer. */
     private boolean takePlace(String name, String prefix) {
-        if (names.subSet(prefix, prefix + Character.MAX_VALUE).size() < MOST_NAMESPACES) {
+        if (names.subSet(prefix, prefix + Character.MAX_VALUE).size() < SystemTypes.MOST_OF_TENANT) {
             names.add(name);
         }
         return names.contains(name);
     }
 
-    private void afterListing(Waiter waiter) {
-        waiting.add(waiter);
+    void afterListing(Runnable stuck, Runnable onListed, Verdict onFailure) {
+        waiting.add(new Waiter(stuck, onListed, onFailure));
         list();
     }
 
@@ -126,7 +112,7 @@ final class TenantDesk {
         List<Waiter> served = List.copyOf(waiting);
         waiting.clear();
         Runnable stuck = () -> List.of(served, waiting).forEach(line -> line.forEach(each -> each.stuck.run()));
-        call("list", stuck, result -> {
+        askForNames(stuck, result -> {
             if (Status.of(result[0]) == Status.OK) {
                 learn((Map<?, ?>) Objects.requireNonNull(Values.in(result)));
                 served.forEach(each -> each.onListed.run());
@@ -149,50 +135,12 @@ final class TenantDesk {
         });
     }
 
-    private void ask(String method, Runnable stuck, Verdict verdict, Function<Object, Object> filter) {
-        call(
-                method,
-                stuck,
-                result -> verdict.accept(
-                        Status.of(result[0]) == Status.OK
-                                ? Values.result(filter.apply(Objects.requireNonNull(Values.in(result))))
-                                : result));
-    }
-
-    /** Only a logged call brings the directory's clock up to date, which the times left and the runs' states need. */
-    private void call(String method, Runnable stuck, Consumer<byte[]> then) {
-        SystemCall call = new SystemCall(
-                SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, method, List.of(), !method.equals("list"));
+    private void askForNames(Runnable stuck, Consumer<byte[]> then) {
+        SystemCall call =
+                new SystemCall(SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, "list", List.of(), false);
         port.call(call.write(new ByteWriter()), stuck, result -> {
             Status status = Status.of(result[0]);
             then.accept(status == Status.OK || status == Status.FAILED ? result : NOT_CHECKED);
         });
-    }
-
-    private static Map<Object, Object> ownOf(Map<?, ?> generationsByName, String prefix) {
-        Map<Object, Object> own = new TreeMap<>(generationsByName);
-        own.keySet().removeIf(name -> !((String) name).startsWith(prefix));
-        return own;
-    }
-
-    private static List<?> ownOf(List<?> rows, String prefix) {
-        return rows.stream()
-                .filter(row -> ((String) ((List<?>) row).getFirst()).startsWith(prefix))
-                .toList();
-    }
-
-    /** A row ends with the quota or -1. The tenant's stands in if that is less. */
-    private List<?> withTenantsQuota(List<?> rows, String prefix) {
-        long shared = home.quotaOfTenant(prefix);
-        List<List<Object>> own = new ArrayList<>();
-        for (Object each : rows) {
-            List<Object> row = new ArrayList<>((List<?>) each);
-            long quota = (Long) row.getLast();
-            if (shared < (quota < 0 ? Long.MAX_VALUE : quota)) {
-                row.set(row.size() - 1, shared);
-            }
-            own.add(row);
-        }
-        return own;
     }
 }

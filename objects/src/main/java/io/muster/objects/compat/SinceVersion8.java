@@ -17,4 +17,9 @@ public interface SinceVersion8 {
     default boolean stopsClockInNamespaceRestores() {
         return isSinceVersion8();
     }
+
+    /** Before, the record of a call on the directory needed no room, and belonged to no tenant. */
+    default boolean chargesSystemRecords() {
+        return isSinceVersion8();
+    }
 }

@@ -99,6 +99,15 @@ public interface LiveObject {
         boolean hasUntriedCalls();
     }
 
+    /** An object of the system, whose callers' lasting records are in no namespace that a quota could count. */
+    interface Sponsor {
+        /** Why nobody can pay for such a call and its record, or null if somebody can. It changes nothing. */
+        @Nullable
+        String objectionTo(String method, ByteReader arguments, long recordBytes);
+
+        void onRecorded(String method, ByteReader arguments, long recordBytes);
+    }
+
     /** An object whose callers wait for each other, and must hear if one of them is turned away. */
     interface Collective {
         /** Returns whether the refusal of a call with these arguments has changed the object. */

@@ -14,6 +14,7 @@ import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.SlowRound;
@@ -28,10 +29,14 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@code $namespaces} object. A drop has two sweeps, which {@link NamespaceDrops} makes: every group seals the
@@ -39,10 +44,13 @@ import java.util.stream.Stream;
  * is applied here: no call in the namespace can run after it, and none has been told before it that the namespace is
  * gone. From that instant the name is free again.
  */
-final class NamespaceDirectory implements LiveObject {
+final class NamespaceDirectory implements LiveObject, LiveObject.Sponsor {
+    private static final Logger LOG = LoggerFactory.getLogger(NamespaceDirectory.class);
+
     static final String PENDING = "$pending";
     static final String QUOTAS = "$quotas";
     static final String WATCH = "$watch";
+    static final String TENANTS = "$tenants";
     static final String SEALED = "$sealed";
     static final String DROPPED = "$dropped";
     static final int MAX_NAMESPACES = 10_000;
@@ -73,7 +81,12 @@ final class NamespaceDirectory implements LiveObject {
                             Map.entry(SystemTypes.RENAME, UPDATES),
                             Map.entry(SystemTypes.NOTE_RUN, UPDATES),
                             Map.entry(SystemTypes.RUNS, READS),
-                            Map.entry(SystemTypes.RUN_REPORT, READS)));
+                            Map.entry(SystemTypes.RUN_REPORT, READS)))
+            .withMethodsSince(8, Map.of(TENANTS, UPDATES, SystemTypes.AUDIT, UPDATES));
+
+    /** A tenant's other calls leave no lasting record, since its relay makes them. */
+    private static final Set<String> CHARGED_TO_TENANTS =
+            Set.of("create", "drop", "extend", "set-quota", "find", "resolve");
 
     /** A quota that has been taken away. It is still watched, in case a group hears late that it was passed. */
     static final long LIFTED = Long.MAX_VALUE;
@@ -96,8 +109,11 @@ final class NamespaceDirectory implements LiveObject {
     /** Likewise, for the last era and the known generations, unless those are all up to the last. */
     private static final long KNOWN = Long.MAX_VALUE - 1;
 
-    /** Likewise, for the runs' records, which only version 7 has. */
+    /** Likewise, for the runs' records, which came with version 7. */
     private static final long RECORDS = Long.MAX_VALUE - 2;
+
+    /** Likewise, for the tenants, which came with version 8. */
+    private static final long SAVED_TENANTS = Long.MAX_VALUE - 3;
 
     /** A drop under way, and the calls that wait for it, the one that caused it first. */
     private static final class Drop {
@@ -107,7 +123,7 @@ final class NamespaceDirectory implements LiveObject {
 
     private record Namespace(String name, long generation, long expiresAt) {}
 
-    private final Map<String, Namespace> byName = new TreeMap<>();
+    private final SortedMap<String, Namespace> byName = new TreeMap<>();
 
     /** Those that expire, soonest first. One that is being dropped may linger until it comes first. */
     private final NavigableSet<Namespace> byExpiry =
@@ -117,7 +133,8 @@ final class NamespaceDirectory implements LiveObject {
     private final Map<Long, Long> quotas = new TreeMap<>();
     private final DroppedNames droppedNames = new DroppedNames();
     private final RunHistories histories = new RunHistories();
-    private final RunRecords records = new RunRecords();
+    private final Tenants tenants = new Tenants();
+    private final RunRecords records = new RunRecords(tenants);
 
     /** The generations that have ever had a name here. */
     private IntervalSet known = new IntervalSet();
@@ -157,7 +174,15 @@ final class NamespaceDirectory implements LiveObject {
                 call.complete(Values.result(Arrays.stream(NamespaceDrops.Lane.values())
                         .map(this::pendingIn)
                         .toList()));
-            case QUOTAS -> call.complete(Values.result(List.of(toArray(quotas.keySet()), toArray(quotas.values()))));
+            case QUOTAS -> describeQuotas(call);
+            case TENANTS -> {
+                tenants.replace(in);
+                call.complete(Values.result(null));
+            }
+            case SystemTypes.AUDIT -> {
+                LOG.info("{}", new String(in.bytes("LINE"), StandardCharsets.UTF_8));
+                call.complete(Values.result(null));
+            }
             case WATCH -> watch(generations(in, "GENERATIONS"), call);
             case SEALED -> sealed(generations(in, "GENERATIONS"), call);
             case DROPPED -> dropped(generations(in, "GENERATIONS"), call);
@@ -165,6 +190,51 @@ final class NamespaceDirectory implements LiveObject {
             case SystemTypes.RECONCILE -> reconcile(generations(in, "USED"), generations(in, "RETIRED"), call);
             default -> throw TYPE.noSuchMethod(call);
         }
+    }
+
+    @Override
+    public @Nullable String objectionTo(String method, ByteReader arguments, long recordBytes) {
+        String name = nameCharged(method, arguments);
+        String prefix = tenants.prefixOf(name);
+        if (prefix != null && !tenants.hasRoomToRecord(prefix, recordBytes)) {
+            return "the tenant " + prefix + " has used up its room for steps and chosen numbers on namespaces:"
+                    + " make the call without one, or have the tenant's quota raised";
+        }
+        return method.equals("create") && !byName.containsKey(name) ? lackOfTenant(name) : null;
+    }
+
+    @Override
+    public void onRecorded(String method, ByteReader arguments, long recordBytes) {
+        String prefix = tenants.prefixOf(nameCharged(method, arguments));
+        if (prefix != null) {
+            tenants.onRecorded(prefix, recordBytes);
+        }
+    }
+
+    /** An empty name is no tenant's. */
+    private static String nameCharged(String method, ByteReader arguments) {
+        try {
+            return CHARGED_TO_TENANTS.contains(method) && Values.readFlat(arguments) instanceof String name ? name : "";
+        } catch (MalformedException _) {
+            return "";
+        }
+    }
+
+    /** A new namespace would take data until every group had heard that it is over the quota. */
+    private @Nullable String lackOfTenant(String name) {
+        String prefix = tenants.prefixOf(name);
+        return prefix != null && tenants.isOverQuota(prefix, quotas::containsKey)
+                ? "the tenant " + prefix + " is over its quota, so it may not add a namespace: drop or empty one first"
+                : null;
+    }
+
+    /** The generations, their quotas, and the tenants' verdicts if there are any. */
+    private void describeQuotas(Invocation call) {
+        List<Object> columns = new ArrayList<>(List.of(toArray(quotas.keySet()), toArray(quotas.values())));
+        if (!tenants.isEmpty()) {
+            columns.add(tenants.verdicts(quotas::containsKey));
+        }
+        call.complete(Values.result(columns));
     }
 
     /** A drop cannot be called off, so its caller must not be told that it did not happen. */
@@ -213,6 +283,9 @@ final class NamespaceDirectory implements LiveObject {
         if (!records.isEmpty()) {
             records.write(saved.varint(RECORDS));
         }
+        if (!tenants.isEmpty()) {
+            tenants.write(saved.varint(SAVED_TENANTS));
+        }
         return out -> {
             out.raw(saved.array(), 0, saved.size());
             return false;
@@ -244,6 +317,8 @@ final class NamespaceDirectory implements LiveObject {
                 histories.restore(part);
             } else if (generation == RECORDS) {
                 records.restore(part);
+            } else if (generation == SAVED_TENANTS) {
+                tenants.restore(part);
             } else {
                 quotas.put(generation, part.varint());
             }
@@ -286,12 +361,27 @@ final class NamespaceDirectory implements LiveObject {
         if (byName.size() >= MAX_NAMESPACES) {
             throw new Refusal(Status.TOO_LARGE, "a cluster may have " + MAX_NAMESPACES + " namespaces; drop one first");
         }
+        requireRoomOfTenant(name);
         put(new Namespace(name, nextGeneration(call.era()), after(ttlMillis, call)));
         if (quota != LIFTED) {
             quotas.put(lastGeneration, quota);
         }
         wakeForNextExpiry(call);
         call.complete(lastGeneration);
+    }
+
+    private void requireRoomOfTenant(String name) {
+        String prefix = tenants.prefixOf(name);
+        String lack = lackOfTenant(name);
+        if (lack != null) {
+            throw new Refusal(Status.FULL, lack);
+        } else if (prefix != null
+                && byName.tailMap(prefix).keySet().stream()
+                                .takeWhile(each -> each.startsWith(prefix))
+                                .count()
+                        >= SystemTypes.MOST_OF_TENANT) {
+            throw new Refusal(Status.TOO_LARGE, SystemTypes.TOO_MANY_OF_TENANT);
+        }
     }
 
     private void requireFree(String name) {

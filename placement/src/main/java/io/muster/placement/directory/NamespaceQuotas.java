@@ -3,6 +3,7 @@ package io.muster.placement.directory;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.LocalNode;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Versions;
 import io.muster.state.apply.OperatorMethods;
 import io.muster.state.core.QuotaRoom;
 import io.muster.state.core.QuotaSteps;
@@ -84,10 +85,14 @@ public final class NamespaceQuotas {
                 askedAtIndex = appliedIndex;
                 List<?> columns = (List<?>) Objects.requireNonNull(answer);
                 quotas = zip(columns.get(0), columns.get(1));
+                tenants.onVerdicts(columns.size() > 2 ? (Map<?, ?>) columns.get(2) : Map.of());
                 changed = true;
             });
         }
         tenants.tick(appliedIndex, quotas);
+        if (map.clusterVersion() >= Versions.VERSION_8) {
+            tenants.tellDirectory(totals);
+        }
         if (quotas.isEmpty()) {
             return;
         }
@@ -176,10 +181,10 @@ public final class NamespaceQuotas {
         return Math.max(SHORTEST_PERIOD_MILLIS, probesByStart.size() * (1L + quotas.size() / QUOTAS_PER_MILLI));
     }
 
-    private static Map<Long, Long> zip(@Nullable Object keys, @Nullable Object values) {
+    static SortedMap<Long, Long> zip(@Nullable Object keys, @Nullable Object values) {
         long[] first = (long[]) Objects.requireNonNull(keys);
         long[] second = (long[]) Objects.requireNonNull(values);
-        Map<Long, Long> zipped = new TreeMap<>();
+        SortedMap<Long, Long> zipped = new TreeMap<>();
         for (int i = 0; i < first.length; i++) {
             zipped.put(first[i], second[i]);
         }

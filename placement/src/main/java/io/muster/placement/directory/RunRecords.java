@@ -7,10 +7,14 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -32,7 +36,12 @@ final class RunRecords {
     private static final List<String> DRIVERS_STATES = List.of(RUNNING, "finished", "failed", CANCELLED);
 
     private final NavigableMap<Long, Run> byGeneration = new TreeMap<>();
+    private final Tenants tenants;
     private long bytes;
+
+    RunRecords(Tenants tenants) {
+        this.tenants = tenants;
+    }
 
     private record Run(String name, long driver, String state, long heardAt, byte[] report) {
         String stateAt(long now) {
@@ -131,7 +140,7 @@ final class RunRecords {
         bytes += run.bytes() - (old == null ? 0 : old.bytes());
     }
 
-    /** Only a new run looks for those that have expired, so that the usual report costs no search. */
+    /** Whoever has the most makes way. Only a new run looks for those that have expired, so that the usual report costs no search. */
     private void forgetOldest(long now, boolean isNewRun) {
         if (!isNewRun && bytes <= MOST_BYTES) {
             return;
@@ -140,12 +149,33 @@ final class RunRecords {
                 .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(Run::heardAt)))
                 .map(Map.Entry::getKey)
                 .toList();
+        Map<String, Share> shares = new TreeMap<>();
         for (long generation : oldestFirst) {
-            byGeneration.computeIfPresent(generation, (_, run) -> {
-                boolean stays = bytes <= MOST_BYTES && run.isKeptAt(now);
-                bytes -= stays ? 0 : run.bytes();
-                return stays ? run : null;
-            });
+            Run run = Objects.requireNonNull(byGeneration.get(generation));
+            if (run.isKeptAt(now)) {
+                String owner = Objects.requireNonNullElse(tenants.prefixOf(run.name), "");
+                Share share = shares.computeIfAbsent(owner, _ -> new Share());
+                share.oldestFirst.add(generation);
+                share.bytes += run.bytes();
+            } else {
+                forget(generation);
+            }
         }
+        while (bytes > MOST_BYTES) {
+            Share largest = Collections.max(shares.values(), Comparator.comparingLong(share -> share.bytes));
+            largest.bytes -= forget(largest.oldestFirst.remove());
+        }
+    }
+
+    private long forget(long generation) {
+        long freed = Objects.requireNonNull(byGeneration.remove(generation)).bytes();
+        bytes -= freed;
+        return freed;
+    }
+
+    /** The records of one tenant, or of all runs that belong to none. */
+    private static final class Share {
+        final Queue<Long> oldestFirst = new ArrayDeque<>();
+        long bytes;
     }
 }

@@ -39,6 +39,15 @@ public final class SystemTypes {
     /** {@code GENERATION}: names a namespace that the registry lost by going back in time, so that it can be dropped. */
     public static final String ADOPT = "$adopt";
 
+    /** {@code LINE}: has each of the directory's replicas write that to its node's log. */
+    public static final String AUDIT = "$audit";
+
+    /** The namespaces that one tenant may have: a tenth of what a cluster may. */
+    public static final int MOST_OF_TENANT = 1000;
+
+    public static final String TOO_MANY_OF_TENANT =
+            "a tenant may have " + MOST_OF_TENANT + " namespaces; drop one first";
+
     private SystemTypes() {}
 
     public static List<ObjectType> all() {

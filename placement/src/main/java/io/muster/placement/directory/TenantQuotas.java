@@ -5,22 +5,33 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Which namespaces share a tenant's quota. The quotas are in the credentials of the directory's primary. The log only
- * notes that a namespace is watched, so that a later primary lifts a block even if the tenant has gone by then.
+ * Which namespaces share a tenant's quota. The quotas are in the credentials of the directory's primary, which copies them
+ * into {@link Tenants}. The log also notes that a namespace is watched, so that a later primary lifts a block even if the
+ * tenant has gone by then.
  */
 final class TenantQuotas {
     record Pool(String prefix, long quota) {}
 
+    private static final long COMPARE_MILLIS = 40;
+
     private final LocalNode node;
     private final RepeatedCall asking;
+    private final RepeatedCall telling;
     private Map<String, Long> quotasByPrefix = Map.of();
     private Map<Long, Pool> poolsByGeneration = Map.of();
     private long askedAtIndex = -1;
 
+    /** As {@link Tenants#verdicts} last gave them. */
+    private @Nullable Map<?, ?> verdicts;
+
     TenantQuotas(LocalNode node) {
         this.node = node;
+        telling = new RepeatedCall(node, SystemTypes.NAMESPACES);
         asking = new RepeatedCall(node, SystemTypes.NAMESPACES);
     }
 
@@ -41,6 +52,34 @@ final class TenantQuotas {
                 poolsByGeneration = poolsOf((Map<?, ?>) Objects.requireNonNull(names));
                 watch(quotas);
             });
+        }
+    }
+
+    void onVerdicts(Map<?, ?> inDirectory) {
+        verdicts = inDirectory;
+    }
+
+    void tellDirectory(Map<Long, Long> bytesByGeneration) {
+        if (verdicts == null || !telling.isFree() || !quotasByPrefix.equals(node.tenantQuotas())) {
+            return;
+        }
+        telling.pause(COMPARE_MILLIS);
+        SortedMap<String, Tenants.Tenant> found = new TreeMap<>();
+        quotasByPrefix.forEach((prefix, quota) -> found.put(prefix, new Tenants.Tenant(quota, new TreeMap<>())));
+        poolsByGeneration.forEach((generation, pool) -> Objects.requireNonNull(found.get(pool.prefix))
+                .held()
+                .put(generation, bytesByGeneration.getOrDefault(generation, 0L)));
+        Map<String, List<Object>> wanted = new HashMap<>();
+        found.forEach((prefix, tenant) -> {
+            boolean isOver =
+                    tenant.held().values().stream().mapToLong(Long::longValue).sum() > tenant.quota();
+            wanted.put(prefix, List.of(tenant.quota(), isOver));
+            if (!isOver) {
+                tenant.held().clear();
+            }
+        });
+        if (!wanted.equals(verdicts)) {
+            telling.write(NamespaceDirectory.TENANTS, Tenants.asArguments(found), _ -> {});
         }
     }
 

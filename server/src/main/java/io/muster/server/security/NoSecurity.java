@@ -23,6 +23,9 @@ final class NoSecurity implements Security {
     public void guard(Channel accepted, Port port) {}
 
     @Override
+    public void onFolderTaken() {}
+
+    @Override
     public boolean isNode(Channel accepted) {
         return true;
     }

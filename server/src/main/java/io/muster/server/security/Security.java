@@ -29,6 +29,9 @@ public interface Security {
     /** Prepares a fresh connection to a peer. If the peer is not to be trusted, {@code refused} hears why. */
     void dial(Channel connected, Consumer<String> refused);
 
+    /** The node has opened and locked its data folder, so notes may be kept there. */
+    void onFolderTaken();
+
     CredentialStatus status();
 
     /** A client with an operator's rights. */

@@ -7,10 +7,14 @@ import io.muster.node.status.CredentialStatus;
 import io.muster.protocol.net.Tls;
 import io.muster.server.net.StartFailure;
 import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -41,14 +45,22 @@ public final class TlsSecurity implements Security {
     private static final ScheduledExecutorService POLLER = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("credentials").daemon().factory());
 
+    private static final AttributeKey<ChannelGroup> LINKS = AttributeKey.valueOf("links of its time");
+
     // Apart, so that a fault in one holds up no change of the other.
     private final Reloaded<TlsContexts> contexts;
     private final Reloaded<TokenFiles> tokens;
+    private final WithdrawnTokens withdrawn;
 
     private volatile Credentials own;
+
+    /** The links to other nodes. It is replaced after the contexts, and read before them, so no link outlives its proof. */
+    private volatile ChannelGroup links = newLinks();
+
     private @Nullable String loggedExpiry;
 
     TlsSecurity(Path folder, WithdrawnTokens withdrawn) throws IOException, GeneralSecurityException {
+        this.withdrawn = withdrawn;
         contexts = new Reloaded<>("certificate", TlsContexts.filesIn(folder), _ -> TlsContexts.read(folder));
         tokens = new Reloaded<>("tokens", TokenFiles.in(folder), inUse -> TokenFiles.read(folder, inUse, withdrawn));
         own = Credentials.ofPem(
@@ -74,6 +86,11 @@ public final class TlsSecurity implements Security {
         }
     }
 
+    /** Once closed, it closes whatever is added. */
+    private static ChannelGroup newLinks() {
+        return new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    }
+
     void poll() {
         TlsContexts oldContexts = contexts.get();
         TokenFiles oldTokens = tokens.get();
@@ -81,6 +98,9 @@ public final class TlsSecurity implements Security {
         tokens.poll();
         boolean renewed = !contexts.get().equals(oldContexts);
         if (renewed) {
+            ChannelGroup old = links;
+            links = newLinks();
+            var _ = old.close(); // They open again, if their nodes can prove themselves anew.
             var _ = POLLER.schedule(oldContexts::release, 1, TimeUnit.MINUTES); // A handshake may be just beginning.
         }
         if (renewed || !tokens.get().equals(oldTokens)) {
@@ -92,6 +112,11 @@ public final class TlsSecurity implements Security {
             LOG.warn("The node {}", warning);
         }
         loggedExpiry = warning;
+    }
+
+    @Override
+    public void onFolderTaken() {
+        withdrawn.beginSaving();
     }
 
     @Override
@@ -129,6 +154,7 @@ public final class TlsSecurity implements Security {
 
     @Override
     public void guard(Channel accepted, Port port) {
+        accepted.attr(LINKS).set(links);
         accepted.pipeline().addFirst(new TlsGate(() -> contexts.get().serving(port), port), new TlsEnding());
     }
 
@@ -137,8 +163,12 @@ public final class TlsSecurity implements Security {
     public boolean isNode(Channel accepted) {
         try {
             SslHandler tls = accepted.pipeline().get(SslHandler.class);
-            return NodeCertificate.namesNode(
+            boolean isNode = NodeCertificate.namesNode(
                     (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+            if (isNode) {
+                accepted.attr(LINKS).get().add(accepted);
+            }
+            return isNode;
         } catch (SSLPeerUnverifiedException | CertificateParsingException _) {
             return false;
         }
@@ -146,6 +176,7 @@ public final class TlsSecurity implements Security {
 
     @Override
     public void dial(Channel connected, Consumer<String> refused) {
+        links.add(connected);
         // Without a port, no session is kept: every link proves the certificate anew.
         SslHandler tls = contexts.get().dialing().newHandler(connected.alloc(), Tls.NODE_NAME, -1);
         tls.handshakeFuture().addListener(handshake -> {

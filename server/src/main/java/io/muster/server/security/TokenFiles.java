@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.client.Namespace;
 import io.muster.client.RunToken;
 import io.muster.node.relay.Role;
+import io.muster.protocol.Secrets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -48,6 +49,7 @@ final class TokenFiles {
     }
 
     private void add(String token, Role role, String holder) throws GeneralSecurityException {
+        Secrets.remember(token);
         String digest = Tokens.digestOf(token).substring(0, DIGITS_OF_DIGEST);
         roles.put(token, role.heldBy(holder + " (token " + digest + ")", role.revoked()));
     }
@@ -68,10 +70,7 @@ final class TokenFiles {
         for (Map.Entry<String, List<String>> file : files.byFileName().entrySet()) {
             withdrawn.requireNoneIn(file.getKey(), file.getValue());
         }
-        Map<String, List<String>> before = inUse == null ? Map.of() : inUse.byFileName();
-        for (Map.Entry<String, List<String>> file : files.byFileName().entrySet()) {
-            withdrawn.onChange(file.getKey(), before.getOrDefault(file.getKey(), List.of()), file.getValue());
-        }
+        withdrawn.onRead(files.byFileName());
         return files;
     }
 

@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,9 +27,13 @@ final class WithdrawnTokens {
 
     private static final Logger LOG = LoggerFactory.getLogger(WithdrawnTokens.class);
 
+    private static final String IN_USE = "in use";
+
     private final Path file;
     private final InstantSource clock;
     private final Map<String, Long> millisByDigest = new TreeMap<>();
+    private Set<String> inUse = new TreeSet<>();
+    private boolean isSaving;
 
     WithdrawnTokens(Path dataFolder, InstantSource clock) throws IOException {
         this.clock = clock;
@@ -37,6 +43,8 @@ final class WithdrawnTokens {
                 long millis = Long.parseLong(line.substring(65));
                 // A time to come was noted by a clock that has been set back, so nothing says how long ago that was.
                 millisByDigest.put(line.substring(0, 64), millis > clock.millis() ? 0 : millis);
+            } else if (line.matches("\\w{64} " + IN_USE)) {
+                inUse.add(line.substring(0, 64));
             }
         }
     }
@@ -48,22 +56,31 @@ final class WithdrawnTokens {
         return () -> start.plusNanos(System.nanoTime() - startNanos);
     }
 
-    void onChange(String fileName, List<String> before, List<String> after) throws GeneralSecurityException {
-        boolean changed = false;
-        for (String token : before) {
-            if (!after.contains(token)) {
-                changed |= millisByDigest.putIfAbsent(keyOf(fileName, token), clock.millis()) == null;
+    /** Withdraws those that were in use at the last reading, which may have been before the node's restart. */
+    synchronized void onRead(Map<String, List<String>> tokensByFileName) throws GeneralSecurityException {
+        Set<String> present = new TreeSet<>();
+        for (Map.Entry<String, List<String>> file : tokensByFileName.entrySet()) {
+            for (String token : file.getValue()) {
+                present.add(keyOf(file.getKey(), token));
             }
         }
-        for (String token : after) {
-            changed |= millisByDigest.remove(keyOf(fileName, token)) != null;
-        }
-        if (changed) {
-            save();
+        if (!present.equals(inUse)) {
+            inUse.forEach(digest -> millisByDigest.putIfAbsent(digest, clock.millis()));
+            millisByDigest.keySet().removeAll(present);
+            inUse = present;
+            if (isSaving) {
+                save();
+            }
         }
     }
 
-    void requireNoneIn(String fileName, List<String> tokens) throws GeneralSecurityException {
+    /** Until then the folder may be missing, or another process's. */
+    synchronized void beginSaving() {
+        isSaving = true;
+        save();
+    }
+
+    synchronized void requireNoneIn(String fileName, List<String> tokens) throws GeneralSecurityException {
         for (int i = 0; i < tokens.size(); i++) {
             Long millis = millisByDigest.get(keyOf(fileName, tokens.get(i)));
             if (millis != null && Math.abs(clock.millis() - millis) > GRACE.toMillis()) {
@@ -78,6 +95,7 @@ final class WithdrawnTokens {
     private void save() {
         StringBuilder text = new StringBuilder();
         millisByDigest.forEach((digest, millis) -> text.append(digest + " " + millis + "\n"));
+        inUse.forEach(digest -> text.append(digest + " " + IN_USE + "\n"));
         try {
             Path next = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text);
             sync(next);

@@ -103,6 +103,18 @@ class ReloadTest {
     }
 
     @Test
+    void aTokenThatWasRemovedWhileTheNodeWasDownStaysWithdrawn() throws Exception {
+        write("worker.tokens", NEXT + "\n");
+        security = startNode();
+        now = now.plus(WithdrawnTokens.GRACE).plusMillis(1);
+
+        write("worker.tokens", first + "\n" + NEXT + "\n");
+        settle();
+
+        assertThat(security.roleOf(first)).isNull();
+    }
+
+    @Test
     void aTokenThatWasWithdrawnWhileTheClockWasAheadStaysWithdrawn() throws IOException {
         now = now.plusSeconds(9 * 3600);
         write("worker.tokens", NEXT + "\n");
@@ -199,7 +211,9 @@ class ReloadTest {
     }
 
     private TlsSecurity startNode() throws Exception {
-        return new TlsSecurity(folder.node(), new WithdrawnTokens(folder.root(), () -> now));
+        TlsSecurity started = new TlsSecurity(folder.node(), new WithdrawnTokens(folder.root(), () -> now));
+        started.onFolderTaken();
+        return started;
     }
 
     private void write(String name, String text) throws IOException {

@@ -25,6 +25,7 @@ import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
+import io.muster.state.records.Client;
 import io.muster.state.records.Envelope;
 import io.muster.state.records.ResultPool;
 import io.muster.state.types.StoredType;
@@ -163,6 +164,9 @@ public final class Dispatcher {
                 return true;
             }
             host.account.admit(purposeOf(call, method, found));
+            if (found != null && call.isSystem() && call.kind() > CallHeader.GENERATED) {
+                chargeSponsor(space, call, key, found, replies);
+            }
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
             } else if (method.effect() == Effect.READS && !(method.type() instanceof StoredType)) {
@@ -189,6 +193,20 @@ public final class Dispatcher {
             host.complete(refusal.result());
         }
         return true;
+    }
+
+    private void chargeSponsor(NamespaceState space, CallView call, long key, StoredObject object, Replies replies) {
+        if (object.live instanceof LiveObject.Sponsor sponsor && host.rules().chargesSystemRecords()) {
+            String method = call.method().toString();
+            long bytes = Client.bytesOfRecord(call, true)
+                    + call.argumentsLength()
+                    + (call.kind() == CallHeader.STEP ? call.step().length() : 0);
+            String objection = sponsor.objectionTo(method, call.arguments(), bytes);
+            if (objection != null) {
+                throw host.account.shortageFor(objection);
+            }
+            host.change(space, key, object, replies, _ -> sponsor.onRecorded(method, call.arguments(), bytes));
+        }
     }
 
     private int roomToMake(StoredObject object) {
@@ -223,8 +241,10 @@ public final class Dispatcher {
 
     private Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
         // The calls that a hook makes for one of its own have no identity. It has had them admitted together.
-        if (call.isSystem() || call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
+        if (call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
             return Purpose.UNCHECKED;
+        } else if (call.isSystem()) {
+            return host.rules().chargesSystemRecords() ? purposeOfSystemCall(call, method) : Purpose.UNCHECKED;
         }
         if (found != null
                 && found.live instanceof Format4Semaphore semaphore
@@ -242,6 +262,14 @@ public final class Dispatcher {
         return method.deletes() || method.alwaysHasRoom() || (method.effect() == Effect.SHRINKS && found != null)
                 ? Purpose.FREEING
                 : Purpose.ORDINARY;
+    }
+
+    /** An unnamed client's changes pass full nodes, since their records are short and go by themselves. */
+    private static Purpose purposeOfSystemCall(CallView call, TypeTable.Method method) {
+        if (call.kind() == CallHeader.GENERATED) {
+            return method.effect() == Effect.READS ? Purpose.FREEING : Purpose.UNCHECKED;
+        }
+        return method.name().equals("drop") ? Purpose.FREEING : Purpose.ORDINARY;
     }
 
     /** Such a call never makes its object, and gets through a full node. */

@@ -391,6 +391,10 @@ final class ExactlyOnce {
         if (host.account.wasPutOff()) {
             return host.account.isHeldByFloor() ? LowFloor.ANSWER : AWAITS_ROOM;
         }
+        String payersLack = host.account.cause();
+        if (payersLack != null) {
+            return Status.NO_ROOM.result(payersLack);
+        }
         String cause = space.overQuota ? QuotaSteps.CAUSE : "a node is short of memory or disk";
         String message = cause + ", so '" + call.method() + "' may not add data";
         return call.kind() == CallHeader.GENERATED

@@ -15,6 +15,7 @@ import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.ResultPool;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks each call against its log entry's {@link Room}. A call that adds no more than about its own size has been paid
@@ -65,6 +66,7 @@ final class RoomAccount {
     private boolean wasShort;
     private boolean wasPutOff;
     private long refusedBytes;
+    private @Nullable String cause;
 
     RoomAccount(GroupClocks clocks) {
         this.clocks = clocks;
@@ -339,6 +341,19 @@ final class RoomAccount {
         checked = false;
         prepaid = reserved = data = records = expected = freed = refusedBytes = 0;
         wasShort = wasPutOff = false;
+        cause = null;
+    }
+
+    /** For a call that the nodes have room for, and its payer has not. */
+    Refusal shortageFor(String payersLack) {
+        cause = payersLack;
+        return shortage();
+    }
+
+    /** What {@link #shortageFor} was given. */
+    @Nullable
+    String cause() {
+        return cause;
     }
 
     /** Whether the call's {@link Refusal} came from here. */

@@ -95,9 +95,9 @@ class UnrulyClientsIT {
     @ParameterizedTest
     @CsvSource({
         "HELLO, 5, upgrade the client",
-        "HELLO, 8, upgrade the cluster",
+        "HELLO, 9, upgrade the cluster",
         "PEER_HELLO, 5, the same release",
-        "PEER_HELLO, 8, the same release"
+        "PEER_HELLO, 9, the same release"
     })
     void otherVersionsAreToldWhatToUpgrade(String greeting, int version, String advice) throws IOException {
         ByteWriter hello = new ByteWriter();

@@ -98,7 +98,7 @@ record UpgradeTrial(Trial trial, Rig rig) {
                 OPERATIONS,
                 count + " nodes are pinned",
                 view -> view.statuses().values().stream()
-                                .filter(status -> status.versions().pinned())
+                                .filter(status -> status.versions().isPinnedToThisRelease())
                                 .count()
                         == count);
     }

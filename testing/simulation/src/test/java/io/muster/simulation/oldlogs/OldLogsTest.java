@@ -36,7 +36,7 @@ class OldLogsTest {
 
     static List<History> histories() throws IOException {
         List<History> histories = new ArrayList<>();
-        for (String format : List.of("1", "2", "3", "4", "5", "5-released", "6", "7")) {
+        for (String format : List.of("1", "2", "3", "4", "5", "5-released", "6", "7", "7-released")) {
             histories.addAll(History.read(Path.of("src/test/resources/old-logs/format-" + format + ".xz")));
         }
         return histories;
