@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
-from conftest import eventually, fails_with
+from conftest import eventually, fails_with, output_of, python
 
 import muster
 from muster import OutcomeUnknownError, Status
@@ -418,3 +418,19 @@ def test_listing_all_keys_is_the_call_without_arguments_that_other_clients_make(
     client.map("trees").set("oak", 1)
     with worker(run) as rerun:
         assert rerun.map("trees").keys() == []
+
+
+def test_a_rerun_under_another_hash_seed_sends_its_sets_as_the_first_run_did(run, client, monkeypatch):
+    program = f"""if True:
+        import muster
+        keys = {{"trees", "seed", "depth", "rate", "leaves", "features"}}
+        with muster.Client(namespace={run!r}, name="ada") as ada:
+            ada.map("settings").get_all(keys)
+            ada.queue("jobs").put_all(frozenset([*keys, 10, 2]))
+            print(ada.queue("jobs").put_all(dict.fromkeys("ba").keys()))
+    """
+    for seed in "123":
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        assert output_of(python("-c", program)).strip() == "10"
+    in_order = [2, 10, "depth", "features", "leaves", "rate", "seed", "trees", "b", "a"]
+    assert client.queue("jobs").poll_many(99) == in_order

@@ -109,6 +109,8 @@ def describe(call):
 def spell(value):
     if isinstance(value, list):
         return f"[{' '.join(map(spell, value))}]"
+    if isinstance(value, bytes) and value[:8].hex() == "23ee1a459e454566" and value[10:] == bytes(6):
+        return f"OLDEST{value[8] - 1}" if value[8] else "NONE"
     if isinstance(value, bytes):
         return {16: "KEY", 0: "0keys", 8: "1keys", 32: "4keys"}.get(len(value)) or value.decode()
     return "null" if value is None else str(value).lower()

@@ -2,8 +2,10 @@
 
 import itertools
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import eventually
 
 import muster
 from muster import OutcomeUnknownError, Status
@@ -77,3 +79,41 @@ def test_every_schedule_of_twins_agrees_on_each_rounds_item(run, client, seed):
         list(rounds(rerun, seed, dice, saved, told))
     assert list(iter(client.queue("seen").poll, None)) == [[at, told[at]] for at in range(ROUNDS)]
     assert sorted([*told.values(), *taken_by_others, *iter(jobs.poll, None)]) == list(range(next(items)))
+
+
+USES = {
+    "poll": lambda jobs: jobs.poll(),
+    "take": lambda jobs: jobs.take(limit=0),
+    "poll_many": lambda jobs: jobs.poll_many(2),
+    "take_many": lambda jobs: jobs.take_many(2, limit=0),
+}
+
+
+@pytest.mark.parametrize("use", USES.values(), ids=USES)
+@pytest.mark.parametrize("is_keyed", [False, True])
+def test_no_run_passes_over_the_item_that_a_stalled_run_holds(run, client, proxy, use, is_keyed):
+    """The first run stalls after each of its requests for a lease. A lease outlasts the second run."""
+
+    def drain(me, name, calls):
+        return [use((me.step(f"job {call}") if is_keyed else me).queue(name)) for call in calls]
+
+    client.queue("undisturbed").put_all([1, 2, 3])
+    with worker(run) as alone:
+        undisturbed = drain(alone, "undisturbed", range(4))
+    for stalled_call in range(sum(map(bool, undisturbed))):
+        name = f"jobs-{stalled_call}"
+        client.queue(name).put_all([1, 2, 3])
+        with (
+            muster.Client(proxy.address, nodes="only-given", namespace=run, name=name) as first,
+            ThreadPoolExecutor() as pool,
+        ):
+            before = drain(first, name, range(stalled_call))
+            oldest = client.queue(name).peek()
+            proxy.lose_replies_from = b"receive"
+            after = pool.submit(drain, first, name, range(stalled_call, 4))
+            eventually(lambda name=name, oldest=oldest: client.queue(name).peek() != oldest)
+            with muster.Client(namespace=run, name=name) as second:
+                got = drain(second, name, range(4))
+            proxy.cut()
+            assert got == before + after.result() == undisturbed
+        assert client.queue(name).size() == 0

@@ -127,9 +127,14 @@ def millis(seconds: float | None) -> int | None:
 
 
 def several(values: Iterable[object]) -> Iterable[object]:
-    """Refuses a single value, which would be taken apart into letters or bytes."""
+    """Refuses a single value, which would be taken apart into letters or bytes.
+
+    A set's order differs in each process, and a named worker's rerun must make the same bytes.
+    """
     if isinstance(values, (str, bytes, bytearray, memoryview)):
         raise TypeError(f"this takes several values, such as a list, and not one {type(values).__name__}")
+    if isinstance(values, (set, frozenset)):
+        return sorted(values, key=lambda value: (type(value).__name__, value != value, value))
     return values
 
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import time
 
+from .keys import STEP, digest_of
 from .timing import NEVER
 
 _LONGEST_PAUSE = 3.0
@@ -23,6 +24,11 @@ class LeaseKeys:
             self._holder = _eight_bytes()
         self._drawn_at, self._drawn_by_wall_clock = now, time.time()
         return self._holder + _eight_bytes()
+
+
+def holder_of(client_name: str) -> bytes:
+    """A named client's is the same in all its runs, so that none hides an item from another."""
+    return digest_of(STEP, client_name)[:8]
 
 
 def _eight_bytes() -> bytes:

@@ -207,13 +207,16 @@ class Leasing(Debtor):
         """The argument that says how many permits or items it wants, if there is one."""
         return self.request.arguments[: self.request.effect == "acquire" or self.wants_many()]
 
+    def draw_key(self) -> bytes:
+        return self.procedures.lease_keys.draw(self.procedures.now)
+
     def _new_lease(self) -> Lease:
         self.check_arguments()
         request = self.request
         method = {"acquire": "acquire", "poll": "try-receive"}.get(request.effect, "receive")
         method += "-many" * self.wants_many()
         target, now = frames.target_of(request.operation), self.procedures.now
-        lease = Lease(target, self.procedures.lease_keys.draw(now), method, self._amount() + self._lost, now)
+        lease = Lease(target, self.draw_key(), method, self._amount() + self._lost, now)
         lease.request.wait_limit_at = request.wait_limit_at
         if request.note_lease is not None:
             request.note_lease(lease)

@@ -50,7 +50,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Map<String, Object>> getAllAsync(Collection<String> keys) {
-        return read(Decoding::map, "get-all", keys.toArray());
+        return read(Decoding::map, "get-all", several(keys));
     }
 
     /** Returns the key's vector of longs, or null. */

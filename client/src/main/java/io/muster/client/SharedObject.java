@@ -1,7 +1,9 @@
 package io.muster.client;
 
 import io.muster.client.engine.calls.Request.Kind;
+import io.muster.client.types.Order;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -66,5 +68,14 @@ public abstract class SharedObject {
         return caller.submit(caller.withWaitLimit(limit)
                 .request(Kind.WAIT, convert, type, name, method, arguments)
                 .atWaitLimit(atLimit));
+    }
+
+    /** The order of a plain set can differ in each process, and a named worker's rerun must make the same bytes. */
+    static @Nullable Object[] several(Collection<?> values) {
+        try {
+            return Order.valuesOf(values, value -> value).toArray();
+        } catch (IllegalArgumentException leftToTheEncoder) {
+            return values.toArray();
+        }
     }
 }

@@ -43,7 +43,7 @@ public final class SharedQueue extends SharedObject {
     }
 
     public CompletableFuture<Long> putAllAsync(Collection<?> items) {
-        return change(Long.class::cast, "put-all", items.toArray());
+        return change(Long.class::cast, "put-all", several(items));
     }
 
     /** Removes the oldest item, waiting until there is one. A taker that dies then loses it, which {@link #receive} avoids. */

@@ -12,7 +12,10 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -263,5 +266,22 @@ class NamedClientTest {
         value.setAsync(1);
         assertThat(value.setAsync(new byte[5000])).isNotDone();
         assertThat(failureOf(value.setAsync(1))).hasMessageContaining("cannot wait for room");
+    }
+
+    @Test
+    void aSetIsSentInOneOrderInEveryProcessAndAnyOtherCollectionInItsOwn() {
+        ScriptedCluster nodes = new ScriptedCluster();
+        Muster client = ScriptedCluster.threeNodes().build(nodes);
+        List<String> keys = List.of("trees", "seed", "depth", "rate", "leaves", "features");
+
+        client.map("settings").getAllAsync(Set.copyOf(keys));
+        client.queue("jobs").putAllAsync(new HashSet<>(keys));
+        client.map("settings").getAllAsync(keys);
+        client.queue("jobs").putAllAsync(new LinkedHashSet<>(keys));
+
+        List<String> sorted = keys.stream().sorted().toList();
+        assertThat(nodes.takeAll())
+                .<Object>map(sent -> sent.call().arguments())
+                .containsExactly(sorted, sorted, keys, keys);
     }
 }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -189,6 +190,9 @@ class PublishedTracesTest {
     }
 
     private static String show(Object part) {
+        if (part instanceof byte[] key && HexFormat.of().formatHex(key).matches("23ee1a459e454566..0{14}")) {
+            return key[8] == 0 ? "NONE" : "OLDEST" + (key[8] - 1);
+        }
         if (part instanceof byte[] bytes) {
             return switch (bytes.length) {
                 case LeaseCalls.KEY_BYTES -> "KEY";

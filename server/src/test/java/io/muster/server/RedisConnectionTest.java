@@ -115,6 +115,7 @@ class RedisConnectionTest {
         answer(first, Values.result(List.of(1L, "expired")));
         answer(next("confirm-take"), LOST);
         answer(next("release"), LOST);
+        answer(next("confirm-take"), LOST);
 
         handOut(next("receive"), "job");
         assertThat(rest()).isEqualTo("$3\r\njob\r\n+OK\r\n");

@@ -409,7 +409,8 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Wil
 
     private Leasing leasing() {
         if (leasing == null) {
-            leasing = new Leasing(open, new OwnLeases(calls, owed, environment, this::sendApart, wills), owed, named);
+            var leases = new OwnLeases(calls, owed, environment, this::sendApart, wills, settings.clientName());
+            leasing = new Leasing(open, leases, owed, named);
         }
         return leasing;
     }

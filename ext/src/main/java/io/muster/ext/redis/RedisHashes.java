@@ -89,8 +89,9 @@ final class RedisHashes {
 
     static void hincrby(Keyspace space, byte[][] words, Resp reply) {
         long amount = Scalars.integer(words[3]);
-        byte[] held = Scalars.digitsOf(find(space, words[1], words[2]));
-        long sum = Scalars.sum(held == null ? 0 : Scalars.integer(held, "ERR hash value is not an integer"), amount);
+        long held =
+                Scalars.integerIn(find(space, words[1], words[2]), "ERR hash value is not an integer", space.rules());
+        long sum = Scalars.sum(held, amount);
         space.call(MAP, words[1], "set", field(words[2]), sum);
         reply.integer(sum);
     }

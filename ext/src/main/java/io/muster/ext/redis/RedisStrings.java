@@ -98,8 +98,7 @@ final class RedisStrings {
         if (type == null || type.equals(COUNTER)) {
             return (Long) Objects.requireNonNull(space.call(COUNTER, key, "add", amount));
         }
-        byte[] held = Scalars.digitsOf(find(space, key));
-        long sum = Scalars.sum(held == null ? 0 : Scalars.integer(held), amount);
+        long sum = Scalars.sum(Scalars.integerIn(find(space, key), Scalars.NOT_AN_INTEGER, space.rules()), amount);
         write(space, key, sum);
         return sum;
     }

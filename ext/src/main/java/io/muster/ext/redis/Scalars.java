@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Redis has only strings of bytes. This turns them into the values that other clients expect, and back unchanged. */
 public final class Scalars {
     static final String NOT_A_FLOAT = "ERR value is not a valid float";
+    static final String NOT_AN_INTEGER = "ERR value is not an integer or out of range";
 
+    private static final double MOST_EXACT = 0x1p53;
     private static final int LONGEST_INTEGER = 20;
     private static final int LONGEST_KEYWORD = 128;
     private static final int LONGEST_DECIMAL = 400;
@@ -37,7 +39,7 @@ public final class Scalars {
     }
 
     public static long integer(byte[] bytes) {
-        return integer(bytes, "ERR value is not an integer or out of range");
+        return integer(bytes, NOT_AN_INTEGER);
     }
 
     static long integer(byte[] bytes, String otherwise) {
@@ -75,6 +77,15 @@ public final class Scalars {
         return value instanceof Encoded encoded && encoded.stringLength() > LONGEST_DECIMAL
                 ? new byte[0]
                 : toBytes(value);
+    }
+
+    /** A stored value that an integer is to be added to, or 0 for none. */
+    static long integerIn(@Nullable Object stored, String otherwise, LogRules rules) {
+        if (stored instanceof Double number && Math.abs(number) > MOST_EXACT && rules.refusesRoundedIncrements()) {
+            throw new RedisError(otherwise + ": it is a double above 2^53, whose last digits are rounded");
+        }
+        byte[] digits = digitsOf(stored);
+        return digits == null ? 0 : integer(digits, otherwise);
     }
 
     /** Of what {@link #toBytes} gives, or 0 for null. */

@@ -259,6 +259,16 @@ class RedisCallTest {
         assertThat(run("INCRBYFLOAT {k}v 0.1", "INCRBYFLOAT {k}v 0.2")).isEqualTo("$3 0.1 $3 0.3");
     }
 
+    @Test
+    void noIntegerIsAddedToADoubleWhoseDigitsAreRounded() {
+        group.send(generated(2, 1).call("map", "k", "merge-all", Map.of("large", -0x1p62, "exact", 0x1p53)));
+        group.send(generated(2, 2).call("value", "{k}v", "set", 0x1p62));
+
+        assertThat(run("INCR {k}v", "DECRBY {k}v 2", "HINCRBY k large 1", "HINCRBY k exact 1"))
+                .matches("(-ERR[^-]* above 2\\^53[^-]*){3}:9007199254740993");
+        assertThat(group.call(reader().call("value", "{k}v", "get"))).isEqualTo(0x1p62);
+    }
+
     private String run(String... commands) {
         return replies(group.call(script(generated(1, ++sequence), false, commands)));
     }

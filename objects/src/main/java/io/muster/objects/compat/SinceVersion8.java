@@ -22,4 +22,14 @@ public interface SinceVersion8 {
     default boolean chargesSystemRecords() {
         return isSinceVersion8();
     }
+
+    /** A named take or poll gets the oldest item that is free, or that another try under its client's name holds. */
+    default boolean givesNamedTakesTheOldest() {
+        return isSinceVersion8();
+    }
+
+    /** Redis's INCR and its kin refuse a double whose digits are rounded. */
+    default boolean refusesRoundedIncrements() {
+        return isSinceVersion8();
+    }
 }

@@ -17,6 +17,11 @@ public interface Invocation extends Context {
         return 0;
     }
 
+    /** Whether its caller is a named client, all of whose leases have this holder. Clients of 0.7.0 drew theirs. */
+    default boolean isByHolder(long holder) {
+        return false;
+    }
+
     /** Whether it is a task's write. If that is a combined call, its members will not come again one by one. */
     default boolean isStaged() {
         return false;

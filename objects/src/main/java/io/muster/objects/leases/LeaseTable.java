@@ -1,6 +1,7 @@
 package io.muster.objects.leases;
 
 import io.muster.objects.core.RecordRuns;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +85,10 @@ final class LeaseTable {
     @Nullable
     LeaseEntry firstInLine() {
         return waiting.isEmpty() ? null : waiting.firstEntry().getValue();
+    }
+
+    Collection<LeaseEntry> grants() {
+        return granted.values();
     }
 
     List<LeaseEntry> line() {

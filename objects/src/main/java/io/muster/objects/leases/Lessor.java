@@ -203,13 +203,13 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
         leases.startAbove(number);
     }
 
-    private long grant(@Nullable UUID key, long amount, long expiry) {
+    final long grant(@Nullable UUID key, long amount, long expiry) {
         LeaseEntry lease = leases.grant(key, amount, expiry);
         handOut(lease);
         return lease.number();
     }
 
-    private void end(LeaseEntry lease, Context context) {
+    final void end(LeaseEntry lease, Context context) {
         leases.remove(lease);
         if (lease.isGranted()) {
             takeBack(lease);
@@ -227,7 +227,7 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
         return namesKey(arguments) ? leases.withKey(readKey(arguments)) : leases.withNumber(arguments.integer("LEASE"));
     }
 
-    private static boolean namesKey(Arguments arguments) {
+    static boolean namesKey(Arguments arguments) {
         return arguments.at("LEASE").peek() == Values.BYTES;
     }
 
@@ -238,7 +238,7 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
         return lease;
     }
 
-    private static UUID readKey(Arguments arguments) {
+    static UUID readKey(Arguments arguments) {
         ByteReader key = new ByteReader(arguments.bytes("KEY"));
         if (key.remaining() != LeaseCalls.KEY_BYTES) {
             throw arguments.bad("KEY must have " + LeaseCalls.KEY_BYTES + " bytes, not " + key.remaining());

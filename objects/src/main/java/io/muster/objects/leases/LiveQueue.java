@@ -79,6 +79,9 @@ public final class LiveQueue extends Lessor {
     /** What an item is charged beside its length. */
     private static final int BYTES_PER_ITEM = 48;
 
+    /** The most that a grant's result has beside its items. */
+    private static final int BYTES_AROUND_ITEMS = 24;
+
     private static final int EMPTY_HEAP_BYTES = 64;
     private static final int HEAP_BYTES_OF_TABLES = 128;
     private static final int HEAP_BYTES_PER_ENTRY = 64;
@@ -104,6 +107,12 @@ public final class LiveQueue extends Lessor {
 
     private record Loan(int count, long length) {}
 
+    /** A lease, by its holder and the place of its oldest item. */
+    private record Holding(long holder, long place, long number) {
+        static final Comparator<Holding> ORDER =
+                Comparator.comparingLong(Holding::holder).thenComparingLong(Holding::place);
+    }
+
     /** The items that have been handed out at least once. */
     private static final class HandedOut {
         static final HandedOut NONE = new HandedOut(Collections.emptyNavigableSet(), Collections.emptyNavigableMap());
@@ -112,6 +121,10 @@ public final class LiveQueue extends Lessor {
 
         /** By the numbers of their leases. A lease's further items take the numbers after its own, which no lease then gets. */
         final NavigableMap<Long, Item> leased;
+
+        /** Made when a named confirm first meets another lease. */
+        @Nullable
+        NavigableSet<Holding> holdings;
 
         long resultBytes;
         long heapBytes;
@@ -266,7 +279,7 @@ public final class LiveQueue extends Lessor {
     }
 
     private void lend(UUID key, long amount, boolean mayWait, Invocation call) {
-        Loan loan = nextLoan(amount);
+        Loan loan = nextLoan(amount, handedOut.returned, fresh.iterator());
         if (loan.count > 0) {
             call.reserveLoan(loan.length, !leases.hasGrants());
         }
@@ -280,10 +293,9 @@ public final class LiveQueue extends Lessor {
         }
     }
 
-    /** The oldest free items, as many as a lease of this amount gets. */
-    private Loan nextLoan(long amount) {
-        Iterator<Item> returned = handedOut.returned.iterator();
-        Iterator<Object> younger = fresh.iterator();
+    /** The first of these items, as many as a lease of this amount gets. */
+    private static Loan nextLoan(long amount, Collection<Item> older, Iterator<Object> younger) {
+        Iterator<Item> returned = older.iterator();
         int count = 0;
         long length = 0;
         while (count < Math.max(1, amount - ONE_ITEM) && (returned.hasNext() || younger.hasNext())) {
@@ -318,10 +330,116 @@ public final class LiveQueue extends Lessor {
             arguments.end();
             throw wasDeleted ? deleted() : arguments.bad("LEASE must not be text");
         }
+        boolean givesOldest = call.rules().givesNamedTakesTheOldest();
+        UUID withoutLease = givesOldest ? keyWithoutLease(arguments.at("LEASE")) : null;
+        if (withoutLease != null) {
+            readKey(arguments);
+            arguments.end();
+            return removeOldest(withoutLease.getMostSignificantBits(), withoutLease.getLeastSignificantBits(), call);
+        }
         LeaseEntry lease = grantIn(arguments);
+        if (givesOldest && passesOverItems(lease, call)) {
+            throw leaseLost();
+        }
         byte[] result = call.reserveResult(resultOfGrant(lease.number()));
         confirm(lease, call);
         return result;
+    }
+
+    /** Whether a named confirm with these arguments names no lease, and may leave a record all the same. */
+    public boolean mayRecordWithoutLease(ByteReader arguments) {
+        return arguments.hasMore() && keyWithoutLease(arguments) != null;
+    }
+
+    /** As {@link LeaseCalls#oldestFor} or {@link LeaseCalls#noneFor} made it, or else null. The reader stays where it is. */
+    private @Nullable UUID keyWithoutLease(ByteReader argument) {
+        Arguments ahead = new Arguments("confirm", argument.duplicate());
+        if (!namesKey(ahead)) {
+            return null;
+        }
+        UUID key = readKey(ahead);
+        long amount = key.getLeastSignificantBits();
+        return amount >= 0 && amount <= ONE_ITEM + LeaseCalls.MOST_ITEMS && leases.withKey(key) == null ? key : null;
+    }
+
+    /** Whether it would have got other items, had no other try under its client's name been holding any. */
+    private boolean passesOverItems(LeaseEntry lease, Invocation call) {
+        SortedMap<Long, Item> own = itemsOf(lease.number());
+        if (lease.key() == null || own.size() == handedOut.size() || !call.isByHolder(lease.key().getMostSignificantBits())) {
+            return false;
+        }
+        NavigableSet<Item> oldest = oldestHandedOut(lease.key().getMostSignificantBits(), lease.amount());
+        int count = nextLoan(lease.amount(), oldest, Collections.emptyIterator()).count;
+        return !oldest.stream()
+                .limit(count)
+                .map(Item::place)
+                .toList()
+                .equals(own.values().stream().map(Item::place).toList());
+    }
+
+    /** An amount of 0 only records that there is no item. A miss is not recorded, so its client can try otherwise. */
+    private byte[] removeOldest(long holder, long amount, Invocation call) {
+        NavigableSet<Item> oldest = oldestHandedOut(holder, amount);
+        Loan loan = nextLoan(amount, oldest, fresh.iterator());
+        if (amount == 0 && loan.count == 0) {
+            return CommonResults.NULL;
+        } else if (amount == 0 || loan.count == 0) {
+            throw leaseLost();
+        }
+        call.reserveResult(loan.length + BYTES_AROUND_ITEMS);
+        long lastPlace =
+                oldest.stream().limit(loan.count).mapToLong(Item::place).max().orElse(0);
+        for (Holding holding : List.copyOf(holdingsOf(holder, lastPlace))) {
+            end(Objects.requireNonNull(leases.withNumber(holding.number)), call);
+        }
+        long number = grant(null, amount, call.now());
+        byte[] result = resultOfGrant(number);
+        confirm(Objects.requireNonNull(leases.withNumber(number)), call);
+        return result;
+    }
+
+    /** The oldest of the items that have returned or that this holder has, as many as a lease of this amount could get. */
+    private NavigableSet<Item> oldestHandedOut(long holder, long amount) {
+        long most = Math.max(1, amount - ONE_ITEM);
+        NavigableSet<Item> oldest = new TreeSet<>(Comparator.comparingLong(Item::place));
+        handedOut.returned.stream().limit(most).forEach(oldest::add);
+        for (Holding holding : holdingsOf(holder, Long.MAX_VALUE)) {
+            if (oldest.size() == most && holding.place > oldest.last().place) {
+                break;
+            }
+            oldest.addAll(itemsOf(holding.number).values());
+            while (oldest.size() > most) {
+                oldest.pollLast();
+            }
+        }
+        return oldest;
+    }
+
+    /** Those that have an item at or before this place. */
+    private NavigableSet<Holding> holdingsOf(long holder, long lastPlace) {
+        if (handedOut.leased.isEmpty()) {
+            return Collections.emptyNavigableSet();
+        }
+        NavigableSet<Holding> holdings = handedOut.holdings;
+        if (holdings == null) {
+            holdings = new TreeSet<>(Holding.ORDER);
+            handedOut.holdings = holdings;
+            leases.grants().forEach(lease -> noteHolding(lease, true));
+        }
+        return holdings.subSet(new Holding(holder, 0, 0), true, new Holding(holder, lastPlace, 0), true);
+    }
+
+    private void noteHolding(LeaseEntry lease, boolean isHeld) {
+        NavigableSet<Holding> holdings = handedOut.holdings;
+        if (holdings != null && lease.key() != null) {
+            long place = Objects.requireNonNull(handedOut.leased.get(lease.number())).place;
+            Holding holding = new Holding(lease.key().getMostSignificantBits(), place, lease.number());
+            if (isHeld) {
+                holdings.add(holding);
+            } else {
+                holdings.remove(holding);
+            }
+        }
     }
 
     private LeaseEntry grantIn(Arguments arguments) {
@@ -334,6 +452,7 @@ public final class LiveQueue extends Lessor {
 
     private void confirm(LeaseEntry lease, Context context) {
         leases.remove(lease);
+        noteHolding(lease, false);
         SortedMap<Long, Item> items = itemsOf(lease.number());
         for (Item item : items.values()) {
             handedOut.resultBytes -= StoredValues.resultLength(item.stored);
@@ -355,7 +474,7 @@ public final class LiveQueue extends Lessor {
     @Override
     void handOut(LeaseEntry lease) {
         makeTables();
-        long last = lease.number() + nextLoan(lease.amount()).count - 1;
+        long last = lease.number() + nextLoan(lease.amount(), handedOut.returned, fresh.iterator()).count - 1;
         for (long number = lease.number(); number <= last; number++) {
             handedOut.leased.put(
                     number,
@@ -364,10 +483,12 @@ public final class LiveQueue extends Lessor {
                             : handedOut.returned.pollFirst());
         }
         startAbove(last);
+        noteHolding(lease, true);
     }
 
     @Override
     void takeBack(LeaseEntry lease) {
+        noteHolding(lease, false);
         SortedMap<Long, Item> items = itemsOf(lease.number());
         handedOut.returned.addAll(items.values());
         items.clear();

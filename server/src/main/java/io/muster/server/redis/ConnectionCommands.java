@@ -2,6 +2,8 @@ package io.muster.server.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.client.Namespace;
+import io.muster.client.RunToken;
 import io.muster.ext.redis.RedisCommand;
 import io.muster.ext.redis.RedisError;
 import io.muster.ext.redis.Resp;
@@ -35,6 +37,7 @@ final class ConnectionCommands {
 
     private final Function<String, @Nullable Role> authenticate;
     private final Consumer<Role> onAuthenticated;
+    private final boolean hasNoCredentials;
     private Resp reply;
     private final long connectionId = CONNECTIONS.incrementAndGet();
     private @Nullable Role role;
@@ -45,7 +48,11 @@ final class ConnectionCommands {
         this.authenticate = authenticate;
         this.onAuthenticated = onAuthenticated;
         reply = new Resp(replies, 2);
-        tryToken("");
+        Role open = authenticate.apply("");
+        hasNoCredentials = open != null;
+        if (open != null) {
+            actAs(open);
+        }
     }
 
     /** In the version of the protocol that the client chose. */
@@ -192,19 +199,30 @@ final class ConnectionCommands {
         clientName = name.length == 0 ? null : name;
     }
 
-    private void logIn(byte[] token) {
-        if (!tryToken(new String(token, UTF_8))) {
+    private void logIn(byte[] password) {
+        String token = new String(password, UTF_8);
+        Role granted = authenticate.apply(token);
+        if (granted == null) {
             throw new RedisError("WRONGPASS invalid username-password pair or user is disabled.");
+        }
+        actAs(hasNoCredentials && !token.isEmpty() ? granted.confinedTo(runNamedBy(token)) : granted);
+    }
+
+    /** Without credentials, a password can only choose a namespace. */
+    private Role.Run runNamedBy(String token) {
+        try {
+            Namespace named = RunToken.namespaceOf(token).orElseGet(() -> Namespace.parse(token));
+            return new Role.Run(named.clusterId(), named.name(), named.generation());
+        } catch (IllegalArgumentException _) {
+            role = null; // The commands that are pipelined behind it were not meant for the default namespace.
+            throw new RedisError("WRONGPASS this cluster has no credentials: give no password to use the default "
+                    + "namespace, or a namespace's token to use that one");
         }
     }
 
-    private boolean tryToken(String token) {
-        Role granted = authenticate.apply(token);
-        if (granted != null) {
-            role = granted;
-            onAuthenticated.accept(granted);
-        }
-        return granted != null;
+    private void actAs(Role granted) {
+        role = granted;
+        onAuthenticated.accept(granted);
     }
 
     private static String subcommand(RedisRequest request) {

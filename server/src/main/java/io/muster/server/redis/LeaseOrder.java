@@ -55,6 +55,11 @@ record LeaseOrder(
         return method.equals("poll");
     }
 
+    /** All tries under one name have the same, so that none hides an item from another. */
+    long holder() {
+        return LeaseCalls.holderOf(Objects.requireNonNull(client));
+    }
+
     /** Naming a grant that it has lost, if any, lets the group say that the object has been deleted since. */
     SideCall.Content request(byte[] key, @Nullable Long lostGrant, LongSupplier waitLimitMillis) {
         return (caller, out) -> {
@@ -77,7 +82,7 @@ record LeaseOrder(
         };
     }
 
-    /** With a lease's number, or with none to record that no item came. */
+    /** With a lease's number or what stands in its place, or with none to record that no item came. */
     SideCall.Content namedConfirm(Object... number) {
         return (_, out) -> {
             CallHeader.named(out, 0, namespace, CallHeader.NO_WAIT_LIMIT, Objects.requireNonNull(client), sequence, 0);

@@ -70,7 +70,7 @@ final class LeasedCall {
             request();
         } else {
             isSearching = true;
-            confirmByName(NO_LEASE);
+            confirmByName(this::request, NO_LEASE);
         }
     }
 
@@ -97,7 +97,7 @@ final class LeasedCall {
         }
         UUID drawn = UUID.randomUUID();
         byte[] itsKey = new ByteWriter()
-                .i64(drawn.getMostSignificantBits())
+                .i64(order.client() == null ? drawn.getMostSignificantBits() : order.holder())
                 .i64(drawn.getLeastSignificantBits())
                 .toArray();
         key = itsKey;
@@ -141,18 +141,28 @@ final class LeasedCall {
         } else if (order.client() == null) {
             end(status, result);
         } else if (status == Status.OK || status == Status.WAIT_LIMIT) {
-            recordNoItem();
+            finish(() -> removeOldest(() -> finish(this::request)), LeaseCalls.noneFor(order.holder()));
         } else if (status == Status.DELETED) {
-            recordNoItem(LeaseCalls.DELETED);
+            finish(this::request, LeaseCalls.DELETED);
         } else {
             end(status == Status.FULL || status == Status.TOO_LARGE ? Status.NO_ROOM : status, result);
         }
     }
 
-    private void recordNoItem(Object... cause) {
+    /** Makes the call's record without a lease. */
+    private void finish(Runnable ifRefused, Object... arguments) {
         forgetLease();
         isFinishing = true;
-        confirmByName(cause);
+        confirmByName(ifRefused, arguments);
+    }
+
+    /** The queue refuses a confirm that would pass over an item which another try holds. This one gets that item. */
+    private void removeOldest(Runnable ifNone) {
+        if (whyWithdrawn == null) {
+            finish(ifNone, LeaseCalls.oldestFor(order.holder(), 0));
+        } else {
+            endWithdrawn(whyWithdrawn);
+        }
     }
 
     private void onGranted(ByteReader grant) {
@@ -164,7 +174,7 @@ final class LeasedCall {
         long number = readNumber(grant);
         isFinishing = true;
         if (ResultWriter.fits(grant, replyVersion)) {
-            confirmByName(number);
+            confirmByName(() -> removeOldest(this::request), number);
         } else {
             release(() -> fail(
                     Status.TOO_LARGE, "the item stays in its queue, since its reply is " + ResultWriter.OVER_LIMIT));
@@ -196,7 +206,7 @@ final class LeasedCall {
     }
 
     /** The answer is the call's record, which another connection may have made. */
-    private void confirmByName(Object... number) {
+    private void confirmByName(Runnable ifRefused, Object... number) {
         call(order.namedConfirm(number), (status, result) -> {
             isSearching = isFinishing = false;
             boolean isEmpty = status == Status.OK && result.peek() == Values.NULL;
@@ -206,7 +216,7 @@ final class LeasedCall {
             }
             release(() -> {});
             if (status == Status.LEASE_LOST) {
-                request();
+                ifRefused.run();
             } else if (isOfOtherCall) {
                 fail(Status.CONFLICT, "this CLIENT and SEQ were already a different call");
             } else if (isEmpty && !order.isPoll()) {

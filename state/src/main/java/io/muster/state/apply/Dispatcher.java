@@ -7,6 +7,7 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.leases.Lessor;
+import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
@@ -288,8 +289,14 @@ public final class Dispatcher {
         }
     }
 
-    private static Purpose purposeOnLease(CallView call, String method, Lessor lessor) {
+    private Purpose purposeOnLease(CallView call, String method, Lessor lessor) {
         try {
+            if (host.rules().givesNamedTakesTheOldest()
+                    && LeaseCalls.isNamedConfirm(call)
+                    && lessor instanceof LiveQueue queue
+                    && queue.mayRecordWithoutLease(call.arguments())) {
+                return Purpose.FREEING;
+            }
             Arguments arguments = argumentsOf(call);
             boolean isThere = lessor.hasLease(arguments);
             arguments.end();

@@ -1,5 +1,7 @@
 package io.muster.state.apply;
 
+import io.muster.protocol.LeaseCalls;
+import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
@@ -66,6 +68,9 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     private final GroupClocks clocks;
     private final CopyOnWrite snapshots;
     private final ByteReader arguments = new ByteReader(NO_BYTES);
+
+    /** Valid only while it runs. No other type asks who its caller is. */
+    private @Nullable CallView callOnQueue;
     private final WaitEnder waitEnder;
 
     // Storing a pointer in an old object is costly under G1, so these are stored only when they differ, and the
@@ -388,6 +393,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     }
 
     @Override
+    public boolean isByHolder(long holder) {
+        return callOnQueue != null && LeaseCalls.holderOf(callOnQueue.client().toArray()) == holder;
+    }
+
+    @Override
     public ByteReader arguments() {
         return arguments;
     }
@@ -606,6 +616,9 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         if (target.live instanceof Format4Semaphore old) {
             old.noteCaller(call, rules());
         }
+        if (target.live instanceof LiveQueue) {
+            callOnQueue = call;
+        }
         invokeAndReport(target, name, call);
     }
 
@@ -640,6 +653,7 @@ public final class ObjectHost implements Invocation, ObjectChanges {
                     Status.FAILED, "'" + name + "' threw " + e.getClass().getName());
         } finally {
             arguments.release();
+            callOnQueue = null;
         }
         if (ending() == Ending.NOT_YET) {
             throw new Refusal(Status.FAILED, "'" + name + "' neither completed its call nor parked it");

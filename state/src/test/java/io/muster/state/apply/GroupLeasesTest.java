@@ -1,16 +1,22 @@
 package io.muster.state.apply;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.muster.protocol.LeaseCalls.TERM_MILLIS;
 import static io.muster.state.Inbox.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.LeaseHolder;
 import io.muster.state.Replica;
 import io.muster.state.core.Room;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +25,8 @@ class GroupLeasesTest {
     private static final int MIB = 1 << 20;
     private static final Room OVERFULL =
             new Room(0, -47 * MIB, -40 * MIB, false).withCapacity(110 * MIB).withExcess(42 * MIB);
+
+    private static final long ADA = LeaseCalls.holderOf("ada".getBytes(UTF_8));
 
     private final Replica group = new Replica();
     private final LeaseHolder producer = taker(1000);
@@ -171,6 +179,55 @@ class GroupLeasesTest {
     }
 
     @Test
+    void aNamedConfirmPassesOverOnlyWhatOtherNamesHold() {
+        group.send(producer.call("put-all", "others'", "first", "second", "third"));
+        group.send(producer.call("receive", keyOf(9, 1)));
+        group.send(producer.call("receive", keyOf(ADA, 1)));
+        group.send(producer.call("receive", keyOf(ADA, 2)));
+        group.reload();
+
+        assertThat(poll("a", 3)).isEqualTo(Status.LEASE_LOST);
+        assertThat(poll("a", LeaseCalls.noneFor(ADA))).isEqualTo(Status.LEASE_LOST);
+        assertThat(poll("a", LeaseCalls.oldestFor(ADA, 2))).isEqualTo(List.of(4L, List.of("first", "second"), 2L));
+        assertThat(poll("b", 2)).isEqualTo(Status.LEASE_LOST);
+        assertThat(poll("b", LeaseCalls.oldestFor(ADA, 0))).isEqualTo(List.of(6L, "third"));
+        assertThat(poll("c", LeaseCalls.oldestFor(ADA, 0))).isEqualTo(Status.LEASE_LOST);
+        assertThat(poll("c", LeaseCalls.noneFor(ADA))).isNull();
+        assertThat(group.call(producer.call("confirm", 1))).isEqualTo(true);
+        assertThat(group.call(producer.call("size"))).isEqualTo(0L);
+    }
+
+    @Test
+    void thousandsOfStepsUnderOneNameGetEveryItemOnceInAnyOrderOfTheirConfirms() {
+        List<Integer> steps =
+                new ArrayList<>(IntStream.rangeClosed(1, 3000).boxed().toList());
+        group.send(producer.call("put-all", steps.toArray()));
+        steps.forEach(step -> group.send(producer.call("receive", keyOf(ADA, step))));
+        Collections.shuffle(steps, new Random(1));
+
+        long oldest = 0;
+        for (int step : steps) {
+            Object confirmed = poll("step " + step, step);
+            Object record =
+                    confirmed == Status.LEASE_LOST ? poll("step " + step, LeaseCalls.oldestFor(ADA, 0)) : confirmed;
+            assertThat(((List<?>) record).getLast()).isEqualTo(++oldest);
+        }
+        assertThat(group.call(producer.call("size"))).isEqualTo(0L);
+    }
+
+    @Test
+    void aRecordThatIsMadeWithoutALeaseNeedsRoomToo() {
+        group.send(taker(1).in(7).call("put", "job"));
+        group.send(Caller.logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
+
+        Caller step = Caller.step("ada", "a").in(7);
+        assertThat(group.call(step.call("queue", "jobs", "confirm-poll", (Object) LeaseCalls.oldestFor(ADA, 0))))
+                .isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(step.call("queue", "empty", "confirm-poll", (Object) LeaseCalls.noneFor(ADA))))
+                .isEqualTo(Status.NO_ROOM);
+    }
+
+    @Test
     void anEmptyNamedPollStaysEmpty() {
         Caller step = Caller.step("ada", "job");
         assertThat(group.call(step.call("queue", "jobs", "confirm-poll"))).isNull();
@@ -267,6 +324,14 @@ class GroupLeasesTest {
 
     private static LeaseHolder taker(long id) {
         return LeaseHolder.ofQueue("jobs", id);
+    }
+
+    private static byte[] keyOf(long holder, long request) {
+        return new ByteWriter().i64(holder).i64(-request).toArray();
+    }
+
+    private Object poll(String step, Object argument) {
+        return group.call(Caller.step("ada", step).call("queue", "jobs", "confirm-poll", argument));
     }
 
     private void put(Object item) {

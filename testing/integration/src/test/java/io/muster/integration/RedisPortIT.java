@@ -8,7 +8,11 @@ import io.muster.cli.common.ClusterView;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
 import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.client.RunToken;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.LeaseCalls;
 import io.muster.server.net.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -113,6 +117,51 @@ class RedisPortIT {
 
         assertThat(report).contains("PING_INLINE", "HSET").doesNotContain("WARNING", "ERR");
         assertThat(muster.counter("counter:__rand_int__").get()).isEqualTo(3200);
+    }
+
+    @Test
+    void withoutCredentialsAPasswordChoosesItsNamespaceOrIsRefused() throws Exception {
+        Namespace monday = muster.namespaces().create("monday");
+        Namespace tuesday = muster.namespaces().create("tuesday");
+
+        assertThat(say("AUTH " + monday.token() + "\r\nINCR rows\r\nINCR rows")).isEqualTo("+OK\r\n:1\r\n:2\r\n");
+        assertThat(say("HELLO 2 AUTH default " + RunToken.derive("any", tuesday) + "\r\nINCR rows"))
+                .endsWith(":1\r\n");
+        assertThat(say("AUTH monday\r\nINCR rows")).startsWith("-WRONGPASS").contains("-NOAUTH");
+        assertThat(say("AUTH elsewhere/monday/" + monday.generation() + "\r\nINCR rows"))
+                .contains("for another cluster");
+        assertThat(muster.counter("rows").get()).isZero();
+        try (Muster inside = cluster.client().namespace(monday.token()).connect()) {
+            assertThat(inside.counter("rows").get()).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"poll", "take"})
+    void aNumberedCallGetsTheItemThatADeadNodeWasTakingForIt(String method) throws Exception {
+        String queue = "held-" + method;
+        muster.queue(queue).putAll(List.of("a", "b"));
+        long holder = LeaseCalls.holderOf(queue.getBytes(UTF_8));
+
+        for (int number = 1; number <= 2; number++) {
+            byte[] key = new ByteWriter().i64(holder).i64(-number).toArray();
+            muster.call("queue", queue, "try-receive", (Object) key);
+            assertThat(ask("MUSTER.CALL CLIENT " + queue + " SEQ " + number + " WAITLIMIT 0 queue " + queue + " "
+                            + method))
+                    .isEqualTo(number == 1 ? "a" : "b");
+        }
+        assertThat(muster.queue(queue).size()).isZero();
+    }
+
+    /** The text of the reply. Closing the sending half would withdraw a take. */
+    private static String ask(String command) throws IOException {
+        try (Socket socket = connect()) {
+            socket.getOutputStream().write((command + "\r\nQUIT\r\n").getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8)
+                    .lines()
+                    .toList()
+                    .get(1);
+        }
     }
 
     @Test

@@ -72,7 +72,7 @@ public record LeaseTerms(String type, String object, MethodEffect effect, long p
         return lease.sure.millisUntil(now) < (ttlMillis > 0 ? ttlMillis : LeaseCalls.FRESH_MILLIS);
     }
 
-    /** With a lease's number, or with none to record that no item came. Its fingerprint leaves that out. */
+    /** With a lease's number or what stands in its place, or with none to record that no item came. Its fingerprint leaves that out. */
     public CallBody namedConfirm(Object... number) {
         String method = effect == MethodEffect.POLL ? "confirm-poll" : "confirm-take";
         return Operations.of(type, object, method, number);

@@ -2,6 +2,7 @@ package io.muster.client.engine.leases;
 
 import static io.muster.client.engine.calls.Time.MILLIS;
 import static io.muster.client.engine.calls.Time.NEVER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.engine.calls.Call;
 import io.muster.client.engine.calls.CallBody;
@@ -46,6 +47,9 @@ public final class OwnLeases {
     /** What keys begin with, and when the last was drawn. */
     private long holder;
 
+    /** A named client's holder is the same in all its runs, so that none hides an item from another. */
+    private final boolean isNamed;
+
     private @Nullable ClockReading lastBegun;
 
     public OwnLeases(
@@ -53,12 +57,19 @@ public final class OwnLeases {
             OwedCalls owed,
             Environment environment,
             BiConsumer<CallBody, Duration> spareConnection,
-            LeaseHolder.Register wills) {
+            LeaseHolder.Register wills,
+            @Nullable String clientName) {
+        isNamed = clientName != null;
+        holder = clientName == null ? 0 : LeaseCalls.holderOf(clientName.getBytes(UTF_8));
         this.wills = wills;
         this.owed = owed;
         this.spareConnection = spareConnection;
         this.calls = calls;
         this.environment = environment;
+    }
+
+    public long holder() {
+        return holder;
     }
 
     ClockReading readClocks(long now) {
@@ -69,7 +80,7 @@ public final class OwnLeases {
     OwnLease begin(String type, String object, long now) {
         ClockReading begun = readClocks(now);
         // After a pause this may be one of a snapshot's clones, whose death must not end the others' leases.
-        if (lastBegun == null || lastBegun.millisUntil(begun) > LeaseCalls.RENEW_EVERY_MILLIS) {
+        if (!isNamed && (lastBegun == null || lastBegun.millisUntil(begun) > LeaseCalls.RENEW_EVERY_MILLIS)) {
             holder = draw();
         }
         lastBegun = begun;

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A named client's {@code take} or {@code poll}. Only the confirm is recorded, with the item, so a rerun asks for that
- * record before it receives anything.
+ * record before it receives anything. The queue refuses a confirm that would pass over an item which another try holds, and
+ * is then asked to remove the oldest itself.
  */
 public final class NamedTake extends LeaseRequest implements Line.Starter {
     /** No lease has it, so a confirm of it can only find a record. */
@@ -116,12 +117,35 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
         if (!isAnswered || isLookingForRecord) {
             return;
         }
-        if (grant == null) {
-            place.send(wasDeleted ? terms.namedConfirm(LeaseCalls.DELETED) : terms.namedConfirm(), this::settle, now);
-        } else {
+        if (grant != null) {
             isConfirming = true;
             place.send(terms.namedConfirm(grant.number), this::confirmed, now);
+        } else if (wasDeleted) {
+            place.send(terms.namedConfirm(LeaseCalls.DELETED), this::settle, now);
+        } else {
+            place.send(terms.namedConfirm((Object) LeaseCalls.noneFor(leases.holder())), this::confirmedNone, now);
         }
+    }
+
+    private void confirmedNone(Result result, long now) {
+        if (result.status() == Status.LEASE_LOST) {
+            removeOldest(then -> place.send(terms.namedConfirm(), this::settle, then), now);
+        } else {
+            settle(result, now);
+        }
+    }
+
+    private void removeOldest(LongConsumer ifNone, long now) {
+        isConfirming = true;
+        Call.Listener listener = (result, then) -> {
+            isConfirming = false;
+            if (result.status() == Status.LEASE_LOST) {
+                ifNone.accept(then);
+            } else {
+                settle(result, then);
+            }
+        };
+        place.send(terms.namedConfirm((Object) LeaseCalls.oldestFor(leases.holder(), terms.most())), listener, now);
     }
 
     private void confirmed(Result result, long now) {
@@ -129,7 +153,8 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
         boolean isRefused = result.status() == Status.NO_ROOM || result.status() == Status.SUPERSEDED;
         List<Object> items = endConfirm();
         if (result.status() == Status.LEASE_LOST) {
-            receiveAgain(now);
+            numberAndItem = null;
+            removeOldest(this::receiveAgain, now);
         } else if (items != null && result.isInDoubt() && !isRefused) {
             fail(Take.carrying(items, result.failure()));
             abandon(now);
@@ -169,11 +194,11 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
         place.leaveAfter(result, now);
     }
 
-    /** Returns the items, if the confirm that was under way may have removed them. */
+    /** Returns the items, if the confirm that was under way may have removed some. Without a lease, it knows of none. */
     private @Nullable List<Object> endConfirm() {
         boolean isInDoubt = outlastsClose();
         isConfirming = false;
-        return isInDoubt ? terms.itemsOf(Objects.requireNonNull(numberAndItem)) : null;
+        return !isInDoubt ? null : numberAndItem == null ? List.of() : terms.itemsOf(numberAndItem);
     }
 
     private void giveBackAllBut(long confirmedNumber, long now) {
@@ -194,7 +219,7 @@ public final class NamedTake extends LeaseRequest implements Line.Starter {
     public MusterException giveUp(String why, long now) {
         List<Object> items = endConfirm();
         MusterException failure = super.giveUp(why, now);
-        return items == null ? failure : Take.carrying(items, failure);
+        return items == null || items.isEmpty() ? failure : Take.carrying(items, failure);
     }
 
     @Override

@@ -26,7 +26,7 @@ public final class UntoldItems {
                 : new OutcomeUnknownException(
                         Status.NO_ANSWER,
                         "the client is closed, but takes that were cancelled and never repeated may have removed items. "
-                                + "The error holds them",
+                                + "The error holds those that are known, and a rerun gets them all",
                         items.values().stream().flatMap(List::stream).toList());
     }
 }
