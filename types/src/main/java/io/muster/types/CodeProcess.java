@@ -1,5 +1,6 @@
 package io.muster.types;
 
+import io.muster.protocol.Versions;
 import io.muster.client.types.Contract;
 import io.muster.ext.deployed.Program;
 import io.muster.objects.values.Refusal;
@@ -124,7 +125,7 @@ public final class CodeProcess implements AutoCloseable {
 
     /** Each program has its own copy of the jar's classes. If the jar does not load, its calls fail. */
     public synchronized Program load(byte[] jar) {
-        return new Remote(++lastId, jar, true);
+        return new Remote(++lastId, jar, Versions.CURRENT);
     }
 
     @Override
@@ -138,17 +139,22 @@ public final class CodeProcess implements AutoCloseable {
     private final class Remote implements Program {
         private final long id;
         private final byte[] jar;
-        private final boolean keepsKinds;
+        private final int version;
 
-        Remote(long id, byte[] jar, boolean keepsKinds) {
+        Remote(long id, byte[] jar, int version) {
             this.id = id;
             this.jar = jar;
-            this.keepsKinds = keepsKinds;
+            this.version = version;
         }
 
         @Override
         public Program beforeVersion7() {
-            return new Remote(id, jar, false);
+            return new Remote(id, jar, Versions.VERSION_6);
+        }
+
+        @Override
+        public Program beforeVersion8() {
+            return new Remote(id, jar, Versions.VERSION_7);
         }
 
         @Override
@@ -156,7 +162,7 @@ public final class CodeProcess implements AutoCloseable {
             ByteWriter request = new ByteWriter()
                     .u8(Pipe.RUN)
                     .varint(id)
-                    .bool(keepsKinds)
+                    .u8(version)
                     .text(type)
                     .blob(state)
                     .text(method);

@@ -1,5 +1,6 @@
 package io.muster.types;
 
+import io.muster.protocol.Versions;
 import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -97,7 +98,11 @@ public final class CodeRunner {
         TypeJar jar = jars.get(request.varint());
         reply.bool(jar != null);
         if (jar != null) {
-            Program program = request.bool() ? jar : jar.beforeVersion7();
+            Program program = switch (request.u8()) {
+                case Versions.VERSION_6 -> jar.beforeVersion7();
+                case Versions.VERSION_7 -> jar.beforeVersion8();
+                default -> jar;
+            };
             String type = request.text();
             byte[] state = request.blob();
             Program.Run run = program.run(type, state, request.text(), request);

@@ -1,5 +1,7 @@
 package io.muster.types;
 
+import java.util.Comparator;
+import io.muster.client.types.Order;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +39,9 @@ enum Container {
     FIXED_SET(7),
     HASH_MAP(8),
     LINKED_MAP(9),
-    FIXED_MAP(10);
+    FIXED_MAP(10),
+    /** A sorted one that was given {@code Comparator.naturalOrder()}, and shows that in place of null. */
+    WITH_NATURAL_COMPARATOR(11);
 
     static final String CHOICES = "an ArrayList, LinkedList, ArrayDeque, PriorityQueue, HashSet, LinkedHashSet,"
             + " TreeSet, EnumSet, HashMap, LinkedHashMap or TreeMap, or use List.copyOf, Set.copyOf or Map.copyOf";
@@ -52,6 +56,7 @@ enum Container {
             Map.entry(ArrayDeque.class, ARRAY_DEQUE),
             Map.entry(HashSet.class, HASH_SET),
             Map.entry(SteadyHashSet.class, HASH_SET),
+            Map.entry(HashSetOfRelease7.class, HASH_SET),
             Map.entry(HashMap.class, HASH_MAP),
             Map.entry(LinkedHashMap.class, LINKED_MAP),
             Map.entry(List.of().getClass(), FIXED_LIST),
@@ -92,13 +97,23 @@ enum Container {
         public boolean containsKey(@Nullable Object key) {
             return super.containsKey(Objects.requireNonNull(key));
         }
+
+        @Override
+        public @Nullable Object getOrDefault(@Nullable Object key, @Nullable Object otherwise) {
+            return super.getOrDefault(Release7.isImitated() ? key : Objects.requireNonNull(key), otherwise);
+        }
+
+        @Override
+        public boolean containsValue(@Nullable Object value) {
+            return super.containsValue(Release7.isImitated() ? value : Objects.requireNonNull(value));
+        }
     }
 
-    /** A hash set whose items' hash codes differ between JVMs. It claims no order, so that each save sorts it again. */
-    private static final class SteadyHashSet extends LinkedHashSet<@Nullable Object> {
+    /** Unlike a {@link SteadyHashSet}, it is a {@code SequencedSet}. */
+    private static final class HashSetOfRelease7 extends LinkedHashSet<@Nullable Object> {
         private static final long serialVersionUID = 1L;
 
-        SteadyHashSet(Collection<?> items) {
+        HashSetOfRelease7(Collection<?> items) {
             super(items);
         }
 
@@ -122,10 +137,17 @@ enum Container {
         }
         return switch (value) {
             case TreeSet<?> set when Internals.mapOf(set).getClass() != TreeMap.class -> null;
+            case TreeSet<?> set when isNatural(set.comparator()) -> WITH_NATURAL_COMPARATOR;
+            case TreeMap<?, ?> map when isNatural(map.comparator()) -> WITH_NATURAL_COMPARATOR;
+            case PriorityQueue<?> queue when isNatural(queue.comparator()) -> WITH_NATURAL_COMPARATOR;
             case LinkedHashMap<?, ?> map when Internals.isInAccessOrder(map) -> null;
             case List<?> list when listed == FIXED_LIST && takesNulls(list) -> FIXED_LIST_WITH_NULLS;
             default -> listed;
         };
+    }
+
+    private static boolean isNatural(@Nullable Comparator<?> comparator) {
+        return Comparator.naturalOrder().equals(comparator) && !Release7.isImitated();
     }
 
     private static @Nullable Container ofWrapped(@Nullable Object wrapped) {
@@ -155,6 +177,9 @@ enum Container {
      * family, as when a later version declares a set for a list.
      */
     Object copyOf(Object usual, Type item) {
+        if (this == WITH_NATURAL_COMPARATOR) {
+            return withNaturalComparator(usual);
+        }
         return switch (usual) {
             case Map<?, ?> map ->
                 switch (this) {
@@ -168,7 +193,7 @@ enum Container {
                     case HASH_SET ->
                         set.stream().allMatch(Container::hashesAlikeEverywhere)
                                 ? new HashSet<>(set)
-                                : new SteadyHashSet(set);
+                                : Release7.isImitated() ? new HashSetOfRelease7(set) : new SteadyHashSet(set);
                     case ENUM_SET -> enumSetOf(set, item);
                     case FIXED_SET -> Collections.unmodifiableSet(new SteadySet(set));
                     default -> set;
@@ -183,6 +208,14 @@ enum Container {
                 };
             default -> usual;
         };
+    }
+
+    @SuppressWarnings("unchecked") // It has sorted its items in that order.
+    private static Object withNaturalComparator(Object usual) {
+        Order order = Order.of(usual);
+        return order == null || order.comparator() != null || usual instanceof EnumSet
+                ? usual
+                : new Order(order.kind(), (Comparator<Object>) (Comparator<?>) Comparator.naturalOrder()).fill(usual);
     }
 
     /** An enum's hash code differs between JVMs, and Java does not say what a record's is. */

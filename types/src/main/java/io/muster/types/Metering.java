@@ -59,11 +59,17 @@ final class Metering implements CodeTransform {
     /** How many of the last instructions have loaded such a parameter. */
     private int comparedLoads;
 
+    private final MethodModel method;
+
+    /** The place of the element that is being rewritten. */
+    private int place = -1;
+
     private int meter;
     private int depth;
     private int wasInDoubt;
 
     Metering(MethodModel method) {
+        this.method = method;
         boolean isComparison = method.methodTypeSymbol().returnType().equals(ConstantDescs.CD_int)
                 && method.parent().orElseThrow().interfaces().stream()
                         .anyMatch(face -> COMPARISONS.contains(face.asInternalName() + "." + method.methodName()));
@@ -85,6 +91,7 @@ final class Metering implements CodeTransform {
 
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
+        place++;
         boolean isShortCut = comparedLoads >= 2;
         if (element instanceof Instruction) {
             comparedLoads =
@@ -98,7 +105,8 @@ final class Metering implements CodeTransform {
                 }
                 boolean asksIfSame = jump.opcode() == Opcode.IF_ACMPEQ || jump.opcode() == Opcode.IF_ACMPNE;
                 if (asksIfSame && isShortCut) {
-                    code.dup2().invokestatic(SAMENESS, "isInDoubt", COMPARES);
+                    boolean hasEffect = new ShortCuts(method.code().orElseThrow()).hasEffect(place);
+                    code.dup2().invokestatic(SAMENESS, hasEffect ? "isInDoubtOfEffect" : "isInDoubt", COMPARES);
                     code.iload(wasInDoubt).ior().istore(wasInDoubt);
                 } else if (asksIfSame) {
                     code.invokestatic(SAMENESS, "isSame", COMPARES)

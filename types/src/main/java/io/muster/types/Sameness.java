@@ -23,6 +23,15 @@ public final class Sameness {
         return one != other && one != null && other != null && isCopied(one) && one.equals(other);
     }
 
+    /** For a comparison that does more on one way than on the other. */
+    public static boolean isInDoubtOfEffect(@Nullable Object one, @Nullable Object other) {
+        boolean isInDoubt = isInDoubt(one, other);
+        if (isInDoubt && !Release7.isImitated()) {
+            throw refusal();
+        }
+        return isInDoubt;
+    }
+
     /** At the end of a comparison. If it has missed its short cut to 0 for a copy, the long way must lead there too. */
     public static int requireTie(int order, boolean wasInDoubt) {
         if (wasInDoubt && order != 0) {

@@ -69,6 +69,12 @@ class LikePlainObjectTest {
     @CsvSource(delimiter = '|', textBlock = """
     Map<String, Long> f = new LinkedHashMap<>(); | f.put("k" + (9 - n), n); return "" + f;
     LinkedHashMap<Long, Long> f; HashMap<Long, Long> g = new HashMap<>(); | if (n == 0) f = new LinkedHashMap<>(); f.put(12 - n, n); g.put(n, n); return f + " " + g.get(null);
+    TreeSet<Long> f = new TreeSet<>(Comparator.naturalOrder()); TreeMap<Long, Long> g = new TreeMap<>(Comparator.naturalOrder()); PriorityQueue<Long> h = new PriorityQueue<>(Comparator.naturalOrder()); | f.add(9 - n); g.put(n, n); h.add(n % 3); return "" + f + g + h + f.comparator().compare(n, 2L) + g.comparator() + h.comparator();
+    Set<Long> f = new TreeSet<>(Comparator.naturalOrder()); Map<Long, Long> g = new TreeMap<>(); List<Queue<Long>> h = new ArrayList<>(); Object o; | if (n == 2) { f = new TreeSet<>(); g = new TreeMap<>(Comparator.naturalOrder()); } if (n == 0) o = new TreeMap<String, Long>(Comparator.naturalOrder()); h.add(n % 2 == 0 ? new PriorityQueue<>() : new PriorityQueue<Long>(Comparator.naturalOrder())); return "" + ((TreeSet<Long>) f).comparator() + ((TreeMap<Long, Long>) g).comparator() + ((TreeMap<?, ?>) o).comparator() + h.stream().map(q -> "" + ((PriorityQueue<Long>) q).comparator()).toList();
+    record R(double x) {} static final double NA = Double.longBitsToDouble(0x7ff80000000007a2L); double f = NA; R g = new R(NA); double[] h = {NA}; Object o = Float.intBitsToFloat(0x7fc00007); | return Double.doubleToRawLongBits(f) + " " + Double.doubleToRawLongBits(g.x()) + Double.doubleToRawLongBits(h[0]) + Float.floatToRawIntBits((Float) o);
+    enum T { A, B, C } HashSet<T> f = new HashSet<>(); | boolean isNew = f.add(T.values()[(int) n % 3]); if (n == 3) f.removeIf(T.A::equals); return "" + isNew + (f instanceof SequencedSet) + new TreeSet<>(f) + f.toArray().length + f.equals(f.clone()) + f.stream().count();
+    Map<Long, Long> f = Map.of(1L, 2L); | try { return "" + (n % 2 == 0 ? f.getOrDefault(null, 0L) : f.containsValue(null)); } catch (NullPointerException e) { return "no nulls"; }
+    record J(long n) implements Comparable<J> { public int compareTo(J o) { int r = 0; if (this != o) r = Long.compare(n, o.n); return Integer.signum(r); } } Set<J> f = new TreeSet<>(); | return "" + f.add(new J(n % 2));
     Map<Long, Long> f = new LinkedHashMap<>(); | if (n == 1) f = new TreeMap<>(f); f.put(9 - n, n); return "" + f;
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(9 - n); return "" + f;
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); return "" + f;
@@ -158,6 +164,9 @@ class LikePlainObjectTest {
     record R() {} static boolean equals(R a, R b) { return a == b; } | equals(f, g)
     record R() implements Comparable<R> { public int compareTo(R o) { return this == o ? 0 : 1; } } | f.compareTo(g)
     record R() {} static class By implements Comparator<R> { public int compare(R a, R b) { return a != b ? -1 : 0; } } | new By().compare(f, g)
+    record R() {} long hits; class By implements Comparator<R> { public int compare(R a, R b) { if (a == b) hits++; return 0; } } | new By().compare(f, g) + hits
+    record R() {} long misses; class By implements Comparator<R> { public int compare(R a, R b) { if (a == b) return 0; misses++; return 0; } } | new By().compare(f, g) + misses
+    record R() {} List<R> hits = new ArrayList<>(); class By implements Comparator<R> { public int compare(R a, R b) { if (a != b) return 0; hits.add(a); return 0; } } | new By().compare(f, g) + hits
     """)
     void identityIsRefusedInAComparisonWhoseAnswerDependsOnIt(String members, String comparison) throws Exception {
         assertThat(refusalsOf(members + "R f = new R(), g = f;", "return n == 2 ? \"\" + " + comparison + " : \"\";"))

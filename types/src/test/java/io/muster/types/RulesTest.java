@@ -234,6 +234,21 @@ class RulesTest {
     }
 
     @Test
+    void untilVersion8FieldsComeBackAsRelease070GaveThem() throws IOException {
+        Program jar = new TypeJar(Jars.probe(scratch, """
+            enum T { A } Set<T> hashed = new HashSet<>(Set.of(T.A)); Map<Long, Long> fixed = Map.of(1L, 1L);
+            TreeSet<Long> sorted = new TreeSet<>(Comparator.naturalOrder()); double na = Double.longBitsToDouble(-1);
+            public long poke(long n) {
+                return n == 0 ? 0 : (hashed instanceof SequencedSet ? 1 : 0) + (sorted.comparator() == null ? 2 : 0)
+                        + (Double.doubleToRawLongBits(na) != -1 ? 4 : 0) + fixed.getOrDefault(null, 8L);
+            }
+            """));
+        Program old = jar.beforeVersion8();
+
+        assertThat(poke(old, poke(old, Program.BLANK, 0).state(), 1).result()).isEqualTo(Values.result(15));
+    }
+
+    @Test
     void fixedItemsStayInASetUntilVersion7() throws IOException {
         Program program = new TypeJar(Jars.probe(scratch, """
             record Pair(List<Long> a, Set<Long> b, Map<Long, Long> c) {} Set<Pair> all = new HashSet<>();

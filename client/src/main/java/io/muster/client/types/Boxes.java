@@ -22,12 +22,20 @@ public final class Boxes {
     private static final int FLOAT = 4;
     private static final int ND_ARRAY = 5;
 
+    /** Added to the box of a NaN whose bits follow. */
+    private static final int WITH_PAYLOAD = 8;
+
     private Boxes() {}
 
     /** Empty if the value is read back as it is. */
     public static byte[] of(@Nullable Object value) {
+        return of(value, false);
+    }
+
+    /** The same, perhaps with the payloads of NaNs, which encoding forgets too. */
+    public static byte[] of(@Nullable Object value, boolean keepsPayloads) {
         ByteWriter boxes = new ByteWriter();
-        return note(value, boxes) ? boxes.toArray() : new byte[0];
+        return note(value, keepsPayloads, boxes) ? boxes.toArray() : new byte[0];
     }
 
     /** The value that was read back, in its boxes again. */
@@ -49,6 +57,8 @@ public final class Boxes {
             case BYTE -> (Object) ((Number) value).byteValue();
             case FLOAT -> (Object) ((Number) value).floatValue();
             case ND_ARRAY -> NdArray.from(value);
+            case PLAIN + WITH_PAYLOAD -> (Object) Double.longBitsToDouble(boxes.i64());
+            case FLOAT + WITH_PAYLOAD -> (Object) (float) Double.longBitsToDouble(boxes.i64());
             default -> value;
         };
     }
@@ -63,14 +73,23 @@ public final class Boxes {
         };
     }
 
-    private static boolean note(@Nullable Object value, ByteWriter boxes) {
+    /** The sign of a NaN that arithmetic makes differs among processors, and replicas must store the same. */
+    private static boolean hasPayload(double number) {
+        return Double.isNaN(number)
+                && (Double.doubleToRawLongBits(number) & Long.MAX_VALUE) != Double.doubleToLongBits(Double.NaN);
+    }
+
+    private static boolean note(@Nullable Object value, boolean keepsPayloads, ByteWriter boxes) {
         boolean any = false;
-        if (value != null && mayHaveBox(value)) {
+        if (keepsPayloads && value instanceof Number number && hasPayload(number.doubleValue())) {
+            boxes.u8(boxOf(value) + WITH_PAYLOAD).i64(Double.doubleToRawLongBits(number.doubleValue()));
+            any = true;
+        } else if (value != null && mayHaveBox(value)) {
             boxes.u8(boxOf(value));
             any = boxOf(value) != PLAIN;
         } else if (value instanceof List<?> || value instanceof Map<?, ?>) {
             for (Object item : value instanceof Map<?, ?> map ? inKeyOrder(map).values() : (List<?>) value) {
-                any |= note(item, boxes);
+                any |= note(item, keepsPayloads, boxes);
             }
         }
         return any;

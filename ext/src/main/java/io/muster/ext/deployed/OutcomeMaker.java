@@ -125,9 +125,10 @@ public final class OutcomeMaker {
         if (!endings.isEmpty()) {
             return new UserOutcome(revision, code.stamp(), endings, null, triedThrough);
         }
-        Program program = rules.keepsKindsOfContainers()
-                ? programs.of(code)
-                : programs.of(code).beforeVersion7();
+        Program program = programs.of(code);
+        if (!rules.restoresDeployedFieldsExactly()) {
+            program = rules.keepsKindsOfContainers() ? program.beforeVersion8() : program.beforeVersion7();
+        }
         while (!ready.isEmpty()
                 && wanted == 0
                 && nanos < maxNanos

@@ -37,6 +37,11 @@ public interface Program {
         return this;
     }
 
+    /** Likewise for release 0.7.0, whose replicas check its outcomes. */
+    default Program beforeVersion8() {
+        return this;
+    }
+
     /** A program that fails every call. */
     static Program failing(String why) {
         return (type, state, method, arguments) -> new Run(Status.FAILED.result(why), state, false, 0);

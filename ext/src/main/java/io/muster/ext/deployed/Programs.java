@@ -76,6 +76,11 @@ public final class Programs {
         }
 
         @Override
+        public Program beforeVersion8() {
+            return new Watched(program.beforeVersion8());
+        }
+
+        @Override
         public Run run(String type, byte[] state, String method, ByteReader arguments) {
             try {
                 return program.run(type, state, method, arguments);

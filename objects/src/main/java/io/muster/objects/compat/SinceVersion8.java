@@ -32,4 +32,9 @@ public interface SinceVersion8 {
     default boolean refusesRoundedIncrements() {
         return isSinceVersion8();
     }
+
+    /** A deployed type's fields keep their natural comparators and NaNs' payloads, and come back as the JDK's would. */
+    default boolean restoresDeployedFieldsExactly() {
+        return isSinceVersion8();
+    }
 }
