@@ -220,3 +220,78 @@ def test_no_room_for_a_finish_that_was_sent_before_is_an_unknown_outcome():
     finishing.throw(OutcomeUnknownError(Status.NO_ROOM, "sent before"))  # It first gives the task back.
     with pytest.raises(OutcomeUnknownError, match="FULL: sent before"):
         finishing.send(None)
+
+
+LEAVING_WORKER = """if True:
+    import asyncio, muster
+
+    def leave():
+        {leave}
+
+    async def work(client):
+        async for task in client.tasks("t", 20, {terms}):
+            if task.index == 5:
+                return leave()
+            async with task:
+                task.counter("done").add()
+
+    async def in_block(pause=None):
+        async with muster.AsyncClient(namespace={run!r}) as client:
+            await work(client)
+            if pause is not None:
+                await asyncio.sleep(pause)
+
+    async def closed_at_once():
+        client = muster.AsyncClient(namespace={run!r})
+        try:
+            await work(client)
+        finally:
+            client.close()
+
+    def with_kept_iterator():
+        with muster.Client(namespace={run!r}) as client:
+            tasks = iter(client.tasks("t", 20, {terms}))
+            for task in tasks:
+                if task.index == 5:
+                    return leave()
+                with task:
+                    task.counter("done").add()
+
+    try:
+        {program}
+    except KeyError:
+        pass
+"""
+
+
+@pytest.mark.parametrize("terms", ["batch=10, overlap=True", "max_attempts=1"])
+@pytest.mark.parametrize(
+    ("program", "leave"),
+    [
+        ("asyncio.run(in_block())", "pass"),
+        ("asyncio.run(in_block())", "raise KeyError"),
+        ("asyncio.run(in_block(0))", "pass"),
+        ("asyncio.run(closed_at_once())", "pass"),
+        ("asyncio.run(work(client := muster.AsyncClient(namespace={run!r})))", "pass"),
+        ("with_kept_iterator()", "pass"),
+    ],
+)
+def test_a_worker_that_leaves_between_tasks_and_ends_hands_in_all_that_it_holds(run, client, terms, program, leave):
+    source = LEAVING_WORKER.format(run=run, terms=terms, program=program.format(run=run), leave=leave)
+    output_of(python("-c", source))
+    begun = []
+    client.tasks("t", 20, duplicates=False).run(lambda task: begun.append(task.index))
+    assert (client.counter("done").get(), sorted(begun)) == (5, list(range(5, 20)))
+
+
+def test_no_task_begins_after_the_limit_however_long_its_announcement_takes(monkeypatch):
+    now = [0.0]
+    monkeypatch.setattr("muster._tasks.worker.monotonic", lambda: now[0])
+    terms = Terms(3, 10_000, 1, True, 1, "ada", False, limit=5)
+    steps = Worker("t", terms, Options(), Trail.take("t", 3, {})).next_index()
+    assert next(steps).describe() == "tasks t claim"
+    assert steps.send(array("q", [~0])).describe() == "tasks t renew"
+    now[0] = 6
+    with pytest.raises(StopIteration) as end:
+        steps.send(True)
+    assert end.value.value is None

@@ -233,7 +233,10 @@ class BaseClient(Objects[Form]):
         Leases without a time to live are released, and items that were taken for callers who had given up are put back.
         If that fails, this raises OutcomeUnknownError. Inside an event loop, use `AsyncClient.aclose`, which can wait.
         """
-        self._session.driver().close()
+        try:
+            self._session.close_loops()
+        finally:
+            self._session.driver().close()
 
     def _view(self, options: Options) -> Self:
         view = type(self).__new__(type(self))
@@ -286,7 +289,10 @@ class AsyncClient(BaseClient[Asyncio]):
 
     async def aclose(self) -> None:
         """As `close`, and waits until the cluster has the client's leases and items back."""
-        await cast("AsyncioDriver", self._session.driver()).close_and_wait()
+        try:
+            await self._session.close_loops_async()
+        finally:
+            await cast("AsyncioDriver", self._session.driver()).close_and_wait()
 
     def chain(self) -> AbstractAsyncContextManager[Chain, None]:
         """As `Client.chain`. The calls inside the block are not awaited."""

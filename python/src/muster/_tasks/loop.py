@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import atexit
 import os
 import threading
 from collections.abc import Generator
 from contextlib import suppress
+from weakref import WeakSet
 
 from .._engine.request import Request
 from .._errors import DidNotHappenError, MisuseError, MusterError, Status
@@ -14,6 +16,7 @@ from .task import FORM, Task
 from .worker import Worker
 
 if TYPE_CHECKING:
+    from .._handle import Runner
     from .._session import Session
 
 T = TypeVar("T")
@@ -38,9 +41,12 @@ class Loop:
         self._lock = threading.Lock()
         self._current: Task | None = None
         self._lost_write: str | None = None
+        self._is_fetching = False
 
     def open(self) -> None:
         """Only inside the worker's span, so that all can tell if it is left without being closed."""
+        self._session.open_loops[self] = None
+        _sessions.add(self._session)
         for holder in self.worker.holders():
             self._renewals.add(holder)
         self._cover()
@@ -53,7 +59,11 @@ class Loop:
         last = self._current
         if last is not None and last._state not in ("finished", "failed", "given back"):
             raise RuntimeError(f"the next task was asked for before task {last.index} had ended. {FORM}")
-        index = None if last is not None and last._is_last else (yield from self.worker.next_index())
+        self._is_fetching = True
+        try:
+            index = None if last is not None and last._is_last else (yield from self.worker.next_index())
+        finally:
+            self._is_fetching = False
         if self._lost_write is not None:  # The set may be done before its abort arrives.
             raise DidNotHappenError(Status.ABORTED, f"the tasks were aborted: {self._lost_write}")
         if index is None:
@@ -119,12 +129,21 @@ class Loop:
         with self._lock:
             if self._current is not None and self._current._state in ("new", "open"):
                 self._current._state = "given back"
-            release = self.worker.release()
-        with suppress(MusterError, MisuseError):  # The collector can run this in the middle of another call.
-            yield from self.worker.send_unsent(leaves=True)
-        if release is not None:
-            with suppress(MusterError, MisuseError):
-                yield release
+            self.worker.let_go()
+        with suppress(MisuseError):  # The collector can run this in the middle of another call.
+            yield from self.worker.hand_in()
+            self._session.open_loops.pop(self, None)
+
+    def is_between_tasks(self) -> bool:
+        """Whether its program has left it, or at least is neither in a task nor waiting for one."""
+        state = "new" if self._current is None else self._current._state
+        return not self._is_fetching and state in ("new", "finished", "failed", "given back")
+
+    def close_apart(self) -> None:
+        """On a connection of its own, which needs no event loop, and which a signal handler may use."""
+        if self._pid == os.getpid() and self.is_between_tasks():
+            with self._session.spare_driver() as driver:
+                self.drive(self.close(), driver)
 
     def resume_program(self) -> None:
         """Puts a named client's calls in program order again."""
@@ -146,12 +165,12 @@ class Loop:
                 if abort.error is not None or not abort.done:
                     self._session.driver().take_on(self.worker.abort(reason))
 
-    def drive(self, steps: Generator[Request[Any], Any, T]) -> T:
+    def drive(self, steps: Generator[Request[Any], Any, T], runner: Runner | None = None) -> T:
         try:
             request = next(steps)
             while True:
                 try:
-                    result = self._session.run(request)
+                    result = (runner or self._session).run(request)
                 except BaseException as error:
                     request = steps.throw(error)
                 else:
@@ -175,6 +194,16 @@ class Loop:
     def _require_own_process(self) -> None:
         if self._pid != os.getpid():
             raise RuntimeError("a forked child cannot do its parent's tasks: end it with os._exit or sys.exit")
+
+
+#: `asyncio.run` can end without closing a loop that was left, and a program need not close its client.
+_sessions: WeakSet[Session] = WeakSet()
+
+
+@atexit.register
+def _close_open_loops() -> None:
+    for session in list(_sessions):
+        session.close_loops()
 
 
 def require_done(result: object) -> None:

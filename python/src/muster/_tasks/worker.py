@@ -100,6 +100,7 @@ class Worker:
         self._needs_handover = isinstance(trail, Stint)
         self._unsent = Unsent(self.period, partial(self._wait, "finish-all"), self.is_left)
         self._finishes_together = False
+        self._owes_release = False
 
     def holders(self) -> list[Holder]:
         """What the renewals' thread must look after."""
@@ -116,13 +117,12 @@ class Worker:
             except MusterError as error:
                 self._note(error)
                 raise
-        if self.all_done or self._is_out_of_time():
+        if not (self.all_done or self._is_out_of_time()) and self._held[0] in self._to_announce:
+            yield from self._announce()
+        if self.all_done or self._is_out_of_time():  # The announcement may have taken any time.
             yield from self.send_unsent()
             return None
-        index = self._held[0]
-        if index in self._to_announce:
-            yield from self._announce()
-        return index
+        return self._held[0]
 
     def _is_out_of_time(self) -> bool:
         return self._leaves_at is not None and monotonic() >= self._leaves_at
@@ -236,8 +236,7 @@ class Worker:
         """Gives back all its tasks. There is no error if the worker was only interrupted."""
         ending, self._ending, self._held, self._proven = self._ending, (), (), False
         self._is_seated = False
-        with suppress(MusterError):
-            yield from self.send_unsent(leaves=True)
+        yield from self._send_unsent_at_last()
         with suppress(MusterError):  # The lease then lapses, and the body's own error matters more.
             if self._too_large is not None:
                 yield self._request("change", "abort", self._too_large.message)
@@ -261,11 +260,29 @@ class Worker:
         error = self._renewal and self._renewal.error
         return error if isinstance(error, MusterError) and error.status in _CANCELLING else self._too_large
 
-    def release(self) -> Request[Any] | None:
-        """Gives back the tasks that it has not begun to end, and its parts."""
-        holds = bool(self._held) or (self._is_seated and not self.all_done and not self._ending)
+    def let_go(self) -> None:
+        """Of the tasks that it has not begun to end, and of its parts. `hand_in` must follow."""
+        self._owes_release |= bool(self._held) or (self._is_seated and not self.all_done and not self._ending)
         self._held, self._is_seated = (), False
-        return self._about_lease("release") if holds else None
+
+    def hand_in(self) -> Generator[Request[Any], Any, None]:
+        """Sends what it has finished, and gives back the rest. It may be repeated, even before it has ended."""
+        yield from self._send_unsent_at_last()
+        if self._owes_release:
+            with suppress(MusterError):  # The lease then lapses.
+                yield self._about_lease("release")
+            self._owes_release = False
+
+    def _send_unsent_at_last(self) -> Generator[Request[Any], Any, None]:
+        count = len(self._unsent.attempts)
+        try:
+            yield from self.send_unsent(leaves=True)
+        except MusterError as error:
+            if error.status not in _CANCELLING:
+                import logging
+
+                message = "Up to %d finished tasks of %s could not be sent, and must be done again: %s"
+                logging.getLogger("muster").warning(message, count, self.name, error)
 
     def is_left(self) -> bool:
         return self.span.closed

@@ -209,6 +209,7 @@ final class HeldTasks {
             first = tasks.length;
             unsent = 0;
         }
+        release.outlastsClose = true;
         caller.engine().submitPaced(release);
         return release;
     }

@@ -301,9 +301,12 @@ final class TaskWorker {
             return send(terms.limit == null ? claim : claim.atWaitLimit(() -> new long[0]))
                     .thenCompose(this::claimed);
         }
-        return held.announceFirst().thenApply(announced -> {
+        return held.announceFirst().thenCompose(announced -> {
+            if (isOutOfTime()) { // The announcement may have taken any time.
+                return sendUnsent().thenApply(sent -> null);
+            }
             current = new Task(held.beginFirst(), caller.lends(), this::onLostWrite, held);
-            return current;
+            return completedFuture(current);
         });
     }
 
@@ -458,6 +461,7 @@ final class TaskWorker {
             return completedFuture(this);
         }
         Request<Object> copy = loopCallVia(via, "finish-all", UnsentTasks.asArguments(sent));
+        copy.outlastsClose = stopped.get();
         caller.engine().submitPaced(copy);
         CompletableFuture<?> settled = copy.thenAccept(result -> unsent.settle(sent.keySet(), result));
         settled.whenComplete((result, failure) -> copy.cancel(false));

@@ -57,6 +57,7 @@ final class UnsentTasks {
     }
 
     synchronized void add(int task, List<TaskWrite> writes, long size) {
+        writes.forEach(TaskWrite::giveBack); // The next task may change the arrays that this one lent.
         attempts.put(task, writes);
         bytes += size;
     }

@@ -1,5 +1,7 @@
 package io.muster.client;
 
+import java.util.Arrays;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import static io.muster.client.ScriptedCluster.threeNodes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,6 +87,67 @@ class TasksTest {
         sent(1).get(0).refuse(Status.ABORTED);
         assertThat(begun).containsExactly(0, 1);
         assertThat(run).isCompletedExceptionally();
+    }
+
+    @Test
+    void noTaskBeginsAfterTheLimitHoweverLongItsAnnouncementTakes() {
+        List<Integer> begun = new ArrayList<>();
+        var run = ada.tasks("t", 3)
+                .leavingAfter(Duration.ofMillis(500))
+                .runAsync(task -> completedFuture(begun.add(task.index())));
+        answer("claim", new long[] {TaskCalls.toAnnounce(0)});
+        Received announcement = cluster.next();
+        cluster.run(600);
+        announcement.answer(true);
+
+        answer("release", 1L);
+        assertThat(begun).isEmpty();
+        assertThat(run).isCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hands back, release", "throws, finish-all fail", "is cancelled, finish-all release"})
+    void aClientThatClosesRightAfterARunHandsInAllThatItsWorkerHeld(String ending, String calls) {
+        CompletableFuture<Void> run = ada.tasks("t", 3).inBatchesOf(3).overlapping().runAsync(task -> {
+            if (task.index() == 1 && ending.equals("hands back")) {
+                task.handBack();
+            } else if (task.index() == 1) {
+                return ending.equals("throws")
+                        ? CompletableFuture.failedFuture(new IllegalStateException())
+                        : new CompletableFuture<>();
+            }
+            return completedFuture(task);
+        });
+        answer("claim", new long[] {0, 1, 2, TaskCalls.MAY_FINISH_TOGETHER});
+        if (ending.equals("hands back")) {
+            answer("finish-all", new long[0]);
+        }
+        run.cancel(false);
+        ada.close();
+        cluster.takeAll();
+        cluster.connections.get(0).breakOff();
+        cluster.run(100);
+
+        List<Received> again = cluster.takeAll();
+        assertThat(again)
+                .map(call -> call.call().view().method().toString())
+                .containsExactly(calls.split(" ", -1));
+    }
+
+    @Test
+    void aTinyTasksLentArrayMayBeFilledAgainByTheNext() {
+        long[] buffer = new long[512];
+        ada.withLentArrays().tasks("t", 2).inBatchesOf(2).overlapping().runAsync(task -> {
+            Arrays.fill(buffer, Long.MAX_VALUE - task.index());
+            task.map("m").merge("k", buffer);
+            return completedFuture(task);
+        });
+        answer("claim", new long[] {0, 1, TaskCalls.MAY_FINISH_TOGETHER});
+
+        Arrays.fill(buffer, Long.MAX_VALUE);
+        assertThat(argumentsOf(cluster.next()).get(3))
+                .asInstanceOf(InstanceOfAssertFactories.LIST)
+                .containsExactly(Operations.encode("map", "m", "merge", "k", buffer));
     }
 
     @Test

@@ -27,7 +27,13 @@ class UnnamedCall extends Handler implements Call.Listener {
         call.waits = request.kind.waits();
         call.waitLimitAt = request.waitLimitAt;
         call.clusterId = request.clusterId;
+        call.outlastsClose = request.outlastsClose;
         calls.add(call);
+    }
+
+    @Override
+    public boolean outlastsClose() {
+        return request.outlastsClose;
     }
 
     @Override

@@ -97,6 +97,9 @@ public class Request<T> extends CompletableFuture<T> {
     /** Whether it goes under a generated id even from a named client. */
     public boolean isAnonymous;
 
+    /** Whether a client that closes sees it through, as it must if the call hands in what a worker holds. */
+    public boolean outlastsClose;
+
     /** Whether it is in a chain that has yet to be sent. */
     boolean collected;
 

@@ -22,6 +22,11 @@ public final class TaskWrite {
         this.operation = operation;
     }
 
+    /** Ends the loans of its arrays by copying them. */
+    public void giveBack() {
+        operation.giveBack();
+    }
+
     public int length() {
         return operation.length;
     }
