@@ -1,7 +1,5 @@
 package io.muster.client;
 
-import java.util.Arrays;
-import org.assertj.core.api.InstanceOfAssertFactories;
 import static io.muster.client.ScriptedCluster.threeNodes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,10 +18,12 @@ import io.muster.protocol.Values;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,16 +108,19 @@ class TasksTest {
     @ParameterizedTest
     @CsvSource({"hands back, release", "throws, finish-all fail", "is cancelled, finish-all release"})
     void aClientThatClosesRightAfterARunHandsInAllThatItsWorkerHeld(String ending, String calls) {
-        CompletableFuture<Void> run = ada.tasks("t", 3).inBatchesOf(3).overlapping().runAsync(task -> {
-            if (task.index() == 1 && ending.equals("hands back")) {
-                task.handBack();
-            } else if (task.index() == 1) {
-                return ending.equals("throws")
-                        ? CompletableFuture.failedFuture(new IllegalStateException())
-                        : new CompletableFuture<>();
-            }
-            return completedFuture(task);
-        });
+        CompletableFuture<Void> run = ada.tasks("t", 3)
+                .inBatchesOf(3)
+                .overlapping()
+                .runAsync(task -> {
+                    if (task.index() == 1 && ending.equals("hands back")) {
+                        task.handBack();
+                    } else if (task.index() == 1) {
+                        return ending.equals("throws")
+                                ? CompletableFuture.failedFuture(new IllegalStateException())
+                                : new CompletableFuture<>();
+                    }
+                    return completedFuture(task);
+                });
         answer("claim", new long[] {0, 1, 2, TaskCalls.MAY_FINISH_TOGETHER});
         if (ending.equals("hands back")) {
             answer("finish-all", new long[0]);
@@ -129,9 +132,7 @@ class TasksTest {
         cluster.run(100);
 
         List<Received> again = cluster.takeAll();
-        assertThat(again)
-                .map(call -> call.call().view().method().toString())
-                .containsExactly(calls.split(" ", -1));
+        assertThat(again).map(call -> call.call().view().method().toString()).containsExactly(calls.split(" ", -1));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.muster.types;
 
-import io.muster.protocol.Versions;
 import io.muster.client.types.Contract;
 import io.muster.ext.deployed.Program;
 import io.muster.objects.values.Refusal;
@@ -9,6 +8,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,10 +1,10 @@
 package io.muster.types;
 
-import io.muster.protocol.Versions;
 import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
+import io.muster.protocol.Versions;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;

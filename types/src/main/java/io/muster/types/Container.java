@@ -1,12 +1,12 @@
 package io.muster.types;
 
-import java.util.Comparator;
 import io.muster.client.types.Order;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;

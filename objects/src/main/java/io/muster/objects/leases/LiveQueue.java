@@ -365,7 +365,9 @@ public final class LiveQueue extends Lessor {
     /** Whether it would have got other items, had no other try under its client's name been holding any. */
     private boolean passesOverItems(LeaseEntry lease, Invocation call) {
         SortedMap<Long, Item> own = itemsOf(lease.number());
-        if (lease.key() == null || own.size() == handedOut.size() || !call.isByHolder(lease.key().getMostSignificantBits())) {
+        if (lease.key() == null
+                || own.size() == handedOut.size()
+                || !call.isByHolder(lease.key().getMostSignificantBits())) {
             return false;
         }
         NavigableSet<Item> oldest = oldestHandedOut(lease.key().getMostSignificantBits(), lease.amount());

@@ -1,7 +1,5 @@
 package io.muster.state.apply;
 
-import io.muster.protocol.LeaseCalls;
-import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
@@ -10,11 +8,13 @@ import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.leases.Lessor;
+import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
@@ -71,6 +71,7 @@ public final class ObjectHost implements Invocation, ObjectChanges {
 
     /** Valid only while it runs. No other type asks who its caller is. */
     private @Nullable CallView callOnQueue;
+
     private final WaitEnder waitEnder;
 
     // Storing a pointer in an old object is costly under G1, so these are stored only when they differ, and the

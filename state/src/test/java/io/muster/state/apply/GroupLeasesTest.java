@@ -1,8 +1,8 @@
 package io.muster.state.apply;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.muster.protocol.LeaseCalls.TERM_MILLIS;
 import static io.muster.state.Inbox.WAITING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.ByteWriter;
