@@ -14,3 +14,7 @@ failover in a large cluster wait for a stranger, which may be the very node that
 **Cost.** A home shakes hands with up to three more nodes for each client that moves to it, and asks a dead one four times a second while that client makes calls.
 
 **Test.** `WholeClusterGoneBackTest`.
+
+**Since then (A40).** [Eras](../eras.md) replaced these watermarks, and with them the race: a client holds every result from another era until its question has been answered.
+`WholeClusterGoneBackTest` now makes four first calls at once, reads and changes, and requires that each fails. That passed with no change to the product.
+A first call to a group of which the client has seen nothing that was lost is answered, as a new client's is.

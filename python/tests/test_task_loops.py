@@ -9,6 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
 from conftest import fails_with, output_of, python
+from scripted_node import scripted
 
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
@@ -295,3 +296,19 @@ def test_no_task_begins_after_the_limit_however_long_its_announcement_takes(monk
     with pytest.raises(StopIteration) as end:
         steps.send(True)
     assert end.value.value is None
+
+
+@pytest.mark.parametrize("ending", ["release", "fail"])
+def test_a_task_that_ends_in_an_outage_is_handed_in_however_long_that_lasts(monkeypatch, ending):
+    _, node = scripted(monkeypatch)
+    worker = Worker("t", Terms(3, 1000, 1, True, 1, "ada", False), Options(), Trail.take("t", 3, {}))
+    worker._take(array("q", [0]))
+    worker.begin_ending()
+    request = node.run(next(worker.fail(KeyError() if ending == "fail" else None)))
+    node.pass_time(2)
+    assert isinstance(request.error, OutcomeUnknownError)
+
+    node.calls.clear()
+    node.engine.home.failed(node.connections[-1], "connection reset", node.now)
+    node.pass_time(1)
+    assert [call for _, call in node.calls if ending.encode() in call]

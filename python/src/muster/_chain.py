@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 
-from ._engine.effect import READS
+from ._engine.effect import READS, footprint_of
 from ._engine.request import WAITS, Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._handle import Chained, Pending, Runner
@@ -69,27 +69,34 @@ class Links:
         self._ended = True
         if not self._links:
             raise RuntimeError("a chain needs at least one call")
-        self._keep_reads_apart_from_changes()
+        self._keep_each_objects_order()
         self._whole = Request("wait" if any(link.kind == "wait" for link in self._links) else "change", self._options)
         self._whole.links = tuple(self._links)
         return self._whole
 
-    def _keep_reads_apart_from_changes(self) -> None:
-        """An object's reads stay in order with its changes. A deployed method that is given to `call` may be either."""
+    def _keep_each_objects_order(self) -> None:
+        """An object's reads stay in order with its changes, and so do changes whose order matters.
+
+        A deployed method that is given to `call` may be either.
+        """
         read: set[str] = set()
-        changed: set[str] = set()
+        changed: dict[str, dict[object, object]] = {}
         for place, link in enumerate(self._links):
             name, changes = link.object_name, link.effect not in READS
             reads = not changes or link.effect == "unknown"
             before = self._links[place - 1]
-            if place and (not before.beside_next or (changes and name in read) or (reads and name in changed)):
+            key, family = footprint_of(*link.type_and_method, link.arguments)
+            families = changed.get(name, {})
+            met = families.values() if key is None else [families[each] for each in (key, None) if each in families]
+            clashes = changes and (name in read or any(family is None or each != family for each in met))
+            if place and (not before.beside_next or clashes or (reads and name in changed)):
                 before.beside_next = False
                 read.clear()
                 changed.clear()
             if reads:
                 read.add(name)
             if changes:
-                changed.add(name)
+                changed.setdefault(name, {})[key] = family
 
     def cancel(self, error: BaseException) -> None:
         self._ended = True

@@ -78,7 +78,7 @@ class Target(Handle[Form]):
     def _request(self, kind: Kind, method: str, *arguments: object, limit: float | None = None) -> Request[Any]:
         options = self._options if limit is None else with_wait_limit(self._options, limit)
         request: Request[Any] = Request(kind, options, frames.operation(self._target, method, arguments), self._system)
-        request.object_name = self.name
+        request.object_name, request.type_and_method = self.name, (self.type, method)
         request.effect = effect_of(self.type, method, arguments, kind)
         request.arguments = arguments
         return request

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from .._typing import Literal
+from .._typing import Literal, NamedTuple
 from .._wire.primitives import text
 
 #: A "watch" waits, and changes nothing. An "arrival" is anonymous and waits, and an "arrive" is one that does not wait.
@@ -61,6 +61,13 @@ _WAITS = {
     "tasks": ("await",),
     "run:calls": ("acquire",),
 }
+_COMMUTING = {
+    ("counter", "add"),
+    ("counter", "get-and-add"),
+    ("latch", "count-down"),
+    ("barrier", "arrive"),
+    ("allreduce", "contribute"),
+}
 _OWN_WAITS = {"tasks": ("claim", "finish"), "run:calls": ("collect", "next", "finish-next")}
 _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("value", "await"): "watch",
@@ -114,6 +121,21 @@ def effect_of(type_name: str, method: str, arguments: tuple[object, ...], kind: 
     if effect in ("arrival", "arrive") and len(arguments) > 1 and arguments[1] is not None:
         return "named arrival" if effect == "arrival" else "change"
     return effect
+
+
+class Footprint(NamedTuple):
+    """The part of its object that a change touches, which is a map's key or else None."""
+
+    key: object
+    #: Changes that have the same give one result in either order. None if there are no such.
+    family: object
+
+
+def footprint_of(type_name: str, method: str, arguments: tuple[object, ...]) -> Footprint:
+    key = arguments[0] if type_name == "map" and arguments and isinstance(arguments[0], str) else None
+    if type_name == "map" and method in ("merge", "merge-all", "merge-and-get"):
+        return Footprint(key, str(next(iter(arguments[1 if key is None else 2 :]), None) or "sum"))
+    return Footprint(key, type_name if (type_name, method) in _COMMUTING else None)
 
 
 def may_only_read(type_name: str, method: str) -> bool:

@@ -37,9 +37,12 @@ class Request(Generic[T]):
     #: The only cluster to which it may be sent.
     cluster_id: str | None = None
     object_name = ""
+    type_and_method = "", ""
     effect: MethodEffect = "change"
     #: Whether the client makes it for itself. A rerun must not be told the same, so it never has a name.
     is_clients_own = False
+    #: Whether it hands in what a worker holds, and so goes on when its caller gives up.
+    hands_in = False
     arguments: tuple[Any, ...] = ()
     #: A chain's calls, in place of the one operation.
     links: tuple[Request[Any], ...] = ()

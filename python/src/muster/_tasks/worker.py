@@ -281,7 +281,7 @@ class Worker:
             if error.status not in _CANCELLING:
                 import logging
 
-                message = "Up to %d finished tasks of %s could not be sent, and must be done again: %s"
+                message = "Up to %d finished tasks of %s have not got through, and may have to be done again: %s"
                 logging.getLogger("muster").warning(message, count, self.name, error)
 
     def is_left(self) -> bool:
@@ -311,7 +311,7 @@ class Worker:
             if not still_held:
                 self._ended_grant = grant
 
-        request = self._renewal = self._about_lease("renew", array("q", held))
+        request = self._renewal = self._request("change", "renew", self._number, array("q", held))
         request.options = Options(deadline=self.pace.deadline())
         return request.then(renewed)
 
@@ -386,7 +386,8 @@ class Worker:
         return self._within_lease(self._request("change", method, self._number, *arguments))
 
     def _within_lease(self, request: Request[Any]) -> Request[Any]:
-        request.options = Options(deadline=self._terms.lease_millis / 1000)  # By then it has lapsed anyway.
+        """The worker waits no longer, and leaves the call to its client."""
+        request.options, request.hands_in = Options(deadline=self._terms.lease_millis / 1000), True
         return request
 
     def _request(self, kind: Kind, method: str, *arguments: object) -> Request[Any]:

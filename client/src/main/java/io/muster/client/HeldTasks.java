@@ -197,7 +197,7 @@ final class HeldTasks {
             if (isEmpty() && !holdsParts) {
                 return CompletableFuture.completedFuture(0L);
             }
-            Caller brief = caller.withDeadline(lease); // After that, it has lapsed anyway.
+            Caller brief = caller.withDeadline(lease); // After that, the client sees it through.
             MusterException found = cancellation;
             if (found != null && found.status() == Status.TOO_LARGE) {
                 release = request(caller, "abort", String.valueOf(found.getMessage()));

@@ -136,6 +136,20 @@ class TasksTest {
     }
 
     @Test
+    void aTaskThatIsHandedBackInAnOutageGoesBackHoweverLongThatLasts() {
+        run(task -> {
+            cluster.down.addAll(cluster.listed);
+            cluster.connections.get(0).breakOff();
+            task.handBack();
+        });
+        cluster.run(60_000);
+        cluster.down.clear();
+        cluster.run(5000);
+
+        assertThat(cluster.takeAll()).anyMatch(sent -> sent.call().operation().startsWith("tasks t release"));
+    }
+
+    @Test
     void aTinyTasksLentArrayMayBeFilledAgainByTheNext() {
         long[] buffer = new long[512];
         ada.withLentArrays().tasks("t", 2).inBatchesOf(2).overlapping().runAsync(task -> {

@@ -248,7 +248,12 @@ public final class CodeProcess implements AutoCloseable {
             Thread.ofPlatform().name("code-watchdog").daemon().start(() -> watch(process));
             Thread.ofPlatform().name("code-errors").daemon().start(() -> passOnErrors(process));
             child = new Child(process, new Pipe(process.getInputStream(), process.getOutputStream()));
-            exchange(new ByteWriter().u8(Pipe.GREET));
+            ByteReader greeting = exchange(new ByteWriter().u8(Pipe.GREET));
+            if (!greeting.hasMore() || greeting.u8() != Versions.CURRENT) {
+                close();
+                throw new Program.Unavailable(
+                        "the JVM for deployed code is of another release, which has replaced this node's jar: restart the node");
+            }
         } catch (IOException e) {
             throw new Program.Unavailable("the JVM for deployed code does not start: " + e.getMessage());
         } catch (Ended e) {

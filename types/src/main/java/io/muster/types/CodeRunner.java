@@ -63,7 +63,7 @@ public final class CodeRunner {
     private ByteWriter answer(ByteReader request) {
         int kind = request.u8();
         if (kind == Pipe.GREET) {
-            return new ByteWriter();
+            return new ByteWriter().u8(Versions.CURRENT);
         }
         boolean loads = kind != Pipe.RUN;
         work = new Work(loads ? CPU_PER_LOAD : CPU_PER_RUN);
@@ -99,8 +99,9 @@ public final class CodeRunner {
         reply.bool(jar != null);
         if (jar != null) {
             Program program = switch (request.u8()) {
-                case Versions.VERSION_6 -> jar.beforeVersion7();
-                case Versions.VERSION_7 -> jar.beforeVersion8();
+                // A node of 0.7.0 that finds this release's jar in place of its own sends 0 for 6 and 1 for 7.
+                case 0, Versions.VERSION_6 -> jar.beforeVersion7();
+                case 1, Versions.VERSION_7 -> jar.beforeVersion8();
                 default -> jar;
             };
             String type = request.text();

@@ -16,7 +16,7 @@ final class Pipe {
     static final int LOAD = 0;
 
     /**
-     * Request: varint id, whether the cluster is at version 7, text type, blob state, text method, and then the arguments. The reply says whether the jar is
+     * Request: varint id, the cluster's version, text type, blob state, text method, and then the arguments. The reply says whether the jar is
      * loaded, and if so whether the run is repeatable, and has the result and the new state, each if there is one.
      */
     static final int RUN = 1;
@@ -24,7 +24,7 @@ final class Pipe {
     /** As {@link #LOAD}, but the reply has each type's fields. */
     static final int FIELDS = 2;
 
-    /** The first request, whose empty reply shows that the process works. */
+    /** The first request, whose reply shows that the process works. It has the latest version of its release. */
     static final int GREET = 3;
 
     /** As {@link #LOAD}, but the reply says why any of its types cannot be called. */

@@ -351,6 +351,13 @@ class TypeKitTest {
                     .hasMessageContaining("ends as it starts");
 
             Files.delete(java);
+            Files.writeString(java, "#!/bin/sh\nprintf '\\0\\0\\0\\0'\nexec cat >/dev/null\n"); // As 0.7.0 greets.
+            assertThat(java.toFile().setExecutable(true)).isTrue();
+            assertThatThrownBy(peek::get)
+                    .isInstanceOf(Program.Unavailable.class)
+                    .hasMessageContaining("of another release");
+
+            Files.delete(java);
             Files.createSymbolicLink(java, tools.resolve("java"));
             assertThat(peek.get().result()).isEqualTo(Values.result(0L));
         }

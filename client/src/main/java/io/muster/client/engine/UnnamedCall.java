@@ -57,7 +57,10 @@ class UnnamedCall extends Handler implements Call.Listener {
         MethodEffect effect = call.body.current().effect;
         call.body.giveBack();
         call.listener = NOBODY;
-        if (effect == MethodEffect.RELEASE) { // Its renewals have stopped, so others need not wait for it to expire.
+        if (request.outlastsClose) { // A lease's clock stands still in an outage, so it is of use however late.
+            return true;
+        } else if (effect
+                == MethodEffect.RELEASE) { // Its renewals have stopped, so others need not wait for it to expire.
             mayHaveHappened = true;
             call.outlastsClose = true;
             calls.expireAt(call, now + OwnLeases.TERM);

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -80,12 +81,18 @@ public final class OutcomeMaker {
         this.room = room;
         this.code = code;
         revision = object.revision();
-        lastCall = object.lastCall();
+        long firstDelete = object.firstDelete();
+        lastCall = firstDelete == Long.MAX_VALUE
+                ? object.lastCall()
+                : Objects.requireNonNullElse(object.numbers().lower(firstDelete), -1L);
         stateBefore = object.state();
         state = object.state();
         triedThrough = object.triedThrough(code);
-        for (NavigableSet<Long> alike : object.alikeCalls()) {
-            (alike.first() <= triedThrough ? waiting : ready).add(new Line(object, alike));
+        for (NavigableSet<Long> all : object.alikeCalls()) {
+            NavigableSet<Long> alike = firstDelete == Long.MAX_VALUE ? all : all.headSet(firstDelete, false);
+            if (!alike.isEmpty()) {
+                (alike.first() <= triedThrough ? waiting : ready).add(new Line(object, alike));
+            }
         }
     }
 
@@ -125,10 +132,7 @@ public final class OutcomeMaker {
         if (!endings.isEmpty()) {
             return new UserOutcome(revision, code.stamp(), endings, null, triedThrough);
         }
-        Program program = programs.of(code);
-        if (!rules.restoresDeployedFieldsExactly()) {
-            program = rules.keepsKindsOfContainers() ? program.beforeVersion8() : program.beforeVersion7();
-        }
+        Program program = programs.of(code).under(rules);
         while (!ready.isEmpty()
                 && wanted == 0
                 && nanos < maxNanos

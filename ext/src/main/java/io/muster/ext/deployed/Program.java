@@ -1,5 +1,6 @@
 package io.muster.ext.deployed;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,14 @@ public interface Program {
     /** Likewise for release 0.7.0, whose replicas check its outcomes. */
     default Program beforeVersion8() {
         return this;
+    }
+
+    /** As every replica runs it under these rules. */
+    default Program under(LogRules rules) {
+        if (rules.restoresDeployedFieldsExactly()) {
+            return this;
+        }
+        return rules.keepsKindsOfContainers() ? beforeVersion8() : beforeVersion7();
     }
 
     /** A program that fails every call. */

@@ -211,11 +211,12 @@ public abstract class UserCalls implements CallHook {
         byte[] arguments = call.arguments().raw(call.argumentsLength());
         int origin = envelope.origin();
         long tag = envelope.tag();
+        LogRules rules = host.rules();
         boolean taken = programs.outage() == null
                 && programs.thread.offer("reads of " + code.name(), state.length + arguments.length, () -> {
                     Program.Run run;
                     try {
-                        run = programs.of(code).run(code.name(), state, method, new ByteReader(arguments));
+                        run = programs.of(code).under(rules).run(code.name(), state, method, new ByteReader(arguments));
                     } catch (Program.Unavailable _) {
                         run = new Program.Run(UNAVAILABLE, state, false, 0);
                     }
@@ -351,9 +352,10 @@ public abstract class UserCalls implements CallHook {
     /** Checks only look for mistakes, so a node that is behind with them leaves some out. */
     private void check(UserOutcome outcome, UserObject object, UserType code) {
         OutcomeCheck check = OutcomeCheck.of(outcome, object);
+        LogRules rules = host.rules();
         if (!check.calls().isEmpty() && programs.outage() == null) {
             programs.thread.offerCheck(check.bytes(), () -> {
-                OutcomeCheck.Verdict verdict = check.run(programs.of(code));
+                OutcomeCheck.Verdict verdict = check.run(programs.of(code).under(rules));
                 String method = verdict.differing();
                 if (method != null) {
                     programs.report(new Divergence(code.name(), code.version(), method));

@@ -40,6 +40,9 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     private static final int CALL = 1;
     private static final int WAITED = 2;
 
+    private static final Bytes DELETE =
+            new Bytes(new ByteWriter().text("delete").toArray());
+
     private record Queued(long number, Bytes request, boolean overdue) {}
 
     private final String typeName;
@@ -141,7 +144,12 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     @Override
     public void apply(Invocation call) {
         if (call.method().equals("delete")) {
-            delete(call);
+            if (call.rules().deletesAfterDueWaiters() && !call.isStaged() && hasDueWaiters()) {
+                add(call.park(), DELETE.array());
+            } else {
+                call.complete(Values.result(hasAnything()));
+                delete(call);
+            }
             return;
         }
         ByteReader arguments = call.arguments();
@@ -160,13 +168,28 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     }
 
     /** Leaves a new object, with the calls that have yet to be tried. No outcome that is on its way fits that. */
-    private void delete(Invocation call) {
-        List<Long> waiters = List.copyOf(numbers().headSet(lastWaiter(), true));
-        call.complete(Values.result(state.length > 0 || !waiters.isEmpty()));
+    private void delete(Context call) {
+        List<Long> waiters = calls == null ? List.of() : List.copyOf(numbers().headSet(lastWaiter(), true));
         state = Program.BLANK;
         revision++;
         byte[] deleted = Status.DELETED.result("the object was deleted");
         waiters.forEach(waiter -> end(waiter, deleted, call));
+    }
+
+    private boolean hasAnything() {
+        return state.length > 0 || (calls != null && calls.requests.firstKey() <= lastWaiter());
+    }
+
+    @Override
+    public boolean hasDueWaiters() {
+        Long next = calls == null ? null : calls.requests.higherKey(triedThrough);
+        return next != null && next <= waitedThrough;
+    }
+
+    /** The number of the first delete that waits for them, or {@link Long#MAX_VALUE}. No call after it may run yet. */
+    long firstDelete() {
+        NavigableSet<Long> deletes = calls == null ? null : calls.alike.get(DELETE);
+        return deletes == null ? Long.MAX_VALUE : deletes.first();
     }
 
     @Override
@@ -212,6 +235,10 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         outcome.endings().forEach(ending -> end(ending.call(), ending.result(), context));
         while (calls != null && !calls.overdue.isEmpty() && calls.overdue.first() <= triedThrough) {
             end(calls.overdue.first(), Status.WAIT_LIMIT.result("the wait limit passed"), context);
+        }
+        while (firstDelete() != Long.MAX_VALUE && !hasDueWaiters()) {
+            end(firstDelete(), Values.result(hasAnything()), context);
+            delete(context);
         }
     }
 

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -141,7 +142,36 @@ class DeployedTypesTest {
     }
 
     @Test
-    void aDeleteEndsAWaitThatIsDueAnotherTryButNotACallThatNeverHadOne() {
+    void aDeleteComesAfterTheWaitersThatAChangeHasReleased() {
+        deploy(1);
+        List<Long> takes = Stream.of("ada", "bob", "cyd")
+                .map(name -> primary.send(Caller.named(name, 1).call("pot", "p", "take")))
+                .toList();
+        settle(1);
+        long opening = primary.send(Caller.named("dan", 1).call("pot", "p", "add", 2));
+        nanosPerCall = Integer.MAX_VALUE; // So that each outcome ends after one call.
+        primary.state.applyOutcomes(
+                new ByteReader(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})), primary.inbox);
+        assertThat(primary.answer(opening)).isEqualTo(2L);
+
+        long delete = primary.send(Caller.named("dan", 2).call("pot", "p", "delete"));
+        long later = primary.send(Caller.named("fay", 1).call("pot", "p", "add", 5));
+        Replica reloaded = primary.restored();
+        for (byte[] outcomes; (outcomes = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})) != null; ) {
+            primary.state.applyOutcomes(new ByteReader(outcomes), primary.inbox);
+            reloaded.state.applyOutcomes(new ByteReader(outcomes), reloaded.inbox);
+        }
+
+        assertThat(takes).map(primary::answer).containsExactly(1L, 0L, Status.DELETED);
+        assertThat(primary.answer(delete)).isEqualTo(true);
+        assertThat(primary.answer(later)).isEqualTo(5L);
+        assertThat(reloaded.digest()).isEqualTo(primary.digest());
+        assertThatOnlyThePotIsLeft();
+    }
+
+    @Test
+    void underVersion7ADeleteEndsAWaitThatIsDueAnotherTryButNotACallThatNeverHadOne() {
+        primary = new Replica(states, states.empty(0, Slots.COUNT, Versions.VERSION_7)).under(LogRules.VERSION_7);
         deploy(1);
         long take = primary.send(Caller.named("ada", 1).call("pot", "p", "take"));
         settle(1);
@@ -150,7 +180,7 @@ class DeployedTypesTest {
         nanosPerCall = Integer.MAX_VALUE; // So that the outcome ends after one call.
         primary.state.applyOutcomes(
                 new ByteReader(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})), primary.inbox);
-        Replica reloaded = primary.restored();
+        Replica reloaded = primary.restored().under(LogRules.VERSION_7);
 
         CallView delete = Caller.named("dan", 1).call("pot", "p", "delete");
         assertThat(primary.call(delete)).isEqualTo(true);
@@ -372,6 +402,11 @@ class DeployedTypesTest {
         public Program beforeVersion7() {
             return new Versioned(Versions.VERSION_6);
         }
+
+        @Override
+        public Program beforeVersion8() {
+            return new Versioned(Versions.VERSION_7);
+        }
     }
 
     private void startAtVersion6(CodeThread codeThread) {
@@ -381,6 +416,18 @@ class DeployedTypesTest {
                 new Extensions(jar -> new Versioned(Versions.CURRENT), codeThread));
         primary = new Replica(versioned, versioned.empty(0, Slots.COUNT, Versions.VERSION_6)).under(LogRules.VERSION_6);
         deploy(1);
+    }
+
+    @Test
+    void underVersion7CallsReadsAndChecksAllRunAsInRelease070() {
+        Extensions extensions = new Extensions(jar -> new Versioned(Versions.CURRENT));
+        GroupStates versioned = new GroupStates(BuiltInTypes.all(), Replica.FORGET_MILLIS, extensions);
+        primary = new Replica(versioned, versioned.empty(0, Slots.COUNT, Versions.VERSION_7)).under(LogRules.VERSION_7);
+        deploy(1);
+
+        assertThat(call(Caller.named("ada", 1).call("pot", "p", "add", 1))).isEqualTo(7L);
+        assertThat(held()).isEqualTo(7L);
+        assertThat(versioned.takeDivergences()).isEmpty();
     }
 
     @ParameterizedTest

@@ -37,4 +37,9 @@ public interface SinceVersion8 {
     default boolean restoresDeployedFieldsExactly() {
         return isSinceVersion8();
     }
+
+    /** A deployed object's delete comes after the waiters that its last change may have released. */
+    default boolean deletesAfterDueWaiters() {
+        return isSinceVersion8();
+    }
 }

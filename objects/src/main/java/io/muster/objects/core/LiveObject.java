@@ -97,6 +97,9 @@ public interface LiveObject {
 
         /** If so, it outlives deletion, so that those calls come after the delete. */
         boolean hasUntriedCalls();
+
+        /** Whether its last change has waiters yet to be tried. From version 8, a delete comes after those. */
+        boolean hasDueWaiters();
     }
 
     /** An object of the system, whose callers' lasting records are in no namespace that a quota could count. */

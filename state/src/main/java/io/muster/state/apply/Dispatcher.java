@@ -353,7 +353,8 @@ public final class Dispatcher {
 
     private boolean outlivesDeletion(LiveObject object) {
         return object instanceof LiveObject.Deferring deployed
-                ? deployed.hasUntriedCalls() && host.rules().deletesEndOnlyWaits()
+                ? (deployed.hasUntriedCalls() && host.rules().deletesEndOnlyWaits())
+                        || (deployed.hasDueWaiters() && host.rules().deletesAfterDueWaiters() && !host.isStaged())
                 : object.outlivesDeletion();
     }
 

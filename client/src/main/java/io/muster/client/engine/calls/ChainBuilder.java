@@ -5,7 +5,9 @@ import io.muster.client.engine.calls.Request.Kind;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -71,29 +73,31 @@ public final class ChainBuilder {
         Objects.requireNonNull(result, "a chain must return a future, such as that of its last call");
         require(chain.count() > 0, "a chain needs at least one call");
         ended = true;
-        boolean mixesReadsAndChanges = false;
+        boolean hasCallsSideBySide = false;
         for (int i = 0; i < chain.count(); i++) {
             chain.link(i).collected = false;
-            mixesReadsAndChanges |=
-                    chain.isBesideNext(i) && (isChange(i) != isChange(i + 1) || mayBeEither(i) || mayBeEither(i + 1));
+            hasCallsSideBySide |= chain.isBesideNext(i);
         }
         Request<T> request = new ChainRequest<>(owner, options, kind, chain, result);
         request.failure = refusal == null ? sizeRefusal() : refusal;
-        if (request.failure == null && mixesReadsAndChanges) {
-            keepReadsApartFromChanges();
+        if (request.failure == null && hasCallsSideBySide) {
+            keepEachObjectsOrder();
         }
         return request;
     }
 
-    /** Reads of an object stay in order with its changes. */
-    private void keepReadsApartFromChanges() {
+    /** Reads of an object stay in order with its changes, and so do changes whose order matters. */
+    private void keepEachObjectsOrder() {
         Set<String> read = new HashSet<>();
-        Set<String> changed = new HashSet<>();
+        Map<String, Set<Footprint>> changed = new HashMap<>();
         for (int i = 0; i < chain.count(); i++) {
             String object = chain.operation(i).object;
             boolean changes = isChange(i);
             boolean reads = !changes || mayBeEither(i);
-            boolean clashes = (changes && read.contains(object)) || (reads && changed.contains(object));
+            Footprint footprint = chain.operation(i).footprint;
+            Set<Footprint> earlier = changed.getOrDefault(object, Set.of());
+            boolean clashes = (reads && !earlier.isEmpty())
+                    || (changes && (read.contains(object) || earlier.stream().anyMatch(footprint::mustFollow)));
             if (i > 0 && (!chain.isBesideNext(i - 1) || clashes)) {
                 chain.setBesideNext(i - 1, false);
                 read.clear();
@@ -103,7 +107,7 @@ public final class ChainBuilder {
                 read.add(object);
             }
             if (changes) {
-                changed.add(object);
+                changed.computeIfAbsent(object, any -> new HashSet<>()).add(footprint);
             }
         }
     }

@@ -13,14 +13,22 @@ public final class EncodedOperation implements CallBody {
     public final MethodEffect effect;
     public final boolean isSystem;
     final int length;
+    final Footprint footprint;
 
     final SplicedBytes encoding;
 
-    EncodedOperation(String type, String object, String method, MethodEffect effect, SplicedBytes encoding) {
+    EncodedOperation(
+            String type,
+            String object,
+            String method,
+            MethodEffect effect,
+            Footprint footprint,
+            SplicedBytes encoding) {
         this.type = type;
         this.object = object;
         this.method = method;
         this.effect = effect;
+        this.footprint = footprint;
         this.encoding = encoding;
         isSystem = type.charAt(0) == Operation.SYSTEM_PREFIX;
         length = encoding.length();

@@ -76,7 +76,13 @@ public final class Operations {
         } catch (IllegalArgumentException e) {
             throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
         }
-        return new EncodedOperation(type, name, method, MethodEffect.of(type, method, arguments), encoding);
+        return new EncodedOperation(
+                type,
+                name,
+                method,
+                MethodEffect.of(type, method, arguments),
+                Footprint.of(type, method, arguments),
+                encoding);
     }
 
     private static ArrayForm arrayFormFor(String type, String method, @Nullable Object[] arguments) {

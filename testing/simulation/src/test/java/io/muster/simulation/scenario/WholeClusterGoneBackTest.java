@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.Counter;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -22,7 +23,7 @@ class WholeClusterGoneBackTest extends Story {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5, 11, 12})
-    void aClientThatHasSeenTheLaterStateIsTold(int nextHome) {
+    void aClientThatHasSeenTheLaterStateIsToldInPlaceOfItsFirstAnswers(int nextHome) {
         List<Machine> all = cluster.members();
         List<MemoryDisk.Copy> snapshots =
                 all.stream().map(machine -> machine.drive().disk().copy()).toList();
@@ -40,10 +41,14 @@ class WholeClusterGoneBackTest extends Story {
                 .filter(machine -> machine.id() != nextHome)
                 .forEach(machine -> machine.hideFromClients(5 * MINUTE));
 
-        CompletableFuture<Long> read = witness.muster().counter("claims").getAsync();
-        within(4 * MINUTE, read::isDone);
+        Counter claims = witness.muster().counter("claims");
+        List<CompletableFuture<?>> firstCalls = List.of(
+                claims.getAsync(), claims.addAndGetAsync(1), claims.compareAndSetAsync(1, 7), claims.getAsync());
+        within(4 * MINUTE, () -> firstCalls.stream().allMatch(CompletableFuture::isDone));
 
-        assertThat(read).isCompletedExceptionally();
-        assertThat(read.exceptionNow()).hasMessageContaining("gone back in time");
+        assertThat(firstCalls).allSatisfy(call -> {
+            assertThat(call).isCompletedExceptionally();
+            assertThat(call.exceptionNow()).hasMessageContaining("gone back in time");
+        });
     }
 }
