@@ -6,10 +6,10 @@ A way's steps are all Python's own functions, so that the pipeline of `to_sklear
 from __future__ import annotations
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from functools import partial
-from itertools import filterfalse
+from itertools import chain, filterfalse
 from typing import Any, Callable, NamedTuple
 
 import numpy
@@ -32,7 +32,6 @@ _FILLING = re.compile(
 #: pandas's reader and spreadsheets change the last digits of a longer number.
 _LONG, _ROUNDED = 15, "{:.12g}".format
 _LARGEST_EXACT = 2**53
-_PLAIN = re.compile(r"[1-9][0-9]{0,14}")
 _ALL_GAPS = dict.fromkeys((*GAPS, *WORDS_FOR_GAPS))
 _LARGEST_FLOAT32 = float(numpy.finfo(numpy.float32).max)
 
@@ -54,7 +53,7 @@ class Lookup:
         """If several values can be meant, it is the shortest number, or else the first value."""
         #: For a number or a truth that stands for values of different ranks: two of those.
         self.rivals: dict[Any, tuple[str, str]] = {}
-        self._by_value, self._first = by_value, dict[Any, str]()
+        self._by_value = by_value
         self.ways = [Way((), {**self._gaps_and_truths(), **by_value})]
         without_filling = partial(_FILLING.sub, "")
         if times := [value for value in by_value if _TIME_OR_INTERVAL.match(value)]:
@@ -73,32 +72,31 @@ class Lookup:
         ranks: dict[str, int] = {}
         if words := [value for value in self._by_value if value in _ALL_GAPS]:
             ranks = dict.fromkeys(_ALL_GAPS, self._by_value["" if "" in words else words[0]])
-        for spellings in _TRUTHS:
-            for value in filter(self._by_value.__contains__, spellings):
-                ranks.update(dict.fromkeys(spellings, self._claim(spellings[0], value)))
-        return ranks
+        known = [(spellings, own) for spellings in _TRUTHS for own in spellings if own in self._by_value]
+        return ranks | self._claimed((key, value) for spellings, value in known for key in spellings)
 
     def _by_number(self, numbers: list[str]) -> dict[Any, int]:
         """An integer finds the decimal that it equals, and takes a third of the room."""
-        ranks: dict[Any, int] = {int(value): self._by_value[value] for value in filter(_PLAIN.fullmatch, numbers)}
-        others = list(filterfalse(_PLAIN.fullmatch, numbers))
-        claims = [(Decimal(value), value) for value in others]
-        claims += [(Decimal(own), value) for value in others for own in _as_floats(value)]
-        for key, value in claims:
-            if key in ranks and key not in self._first:
-                self._first[key] = str(int(key))
-            ranks[key] = self._claim(key, value)
-        return ranks
+        keys: list[Any] = [int(value) if _is_short_and_whole(value) else Decimal(value) for value in numbers]
+        others = filterfalse(_is_short_and_whole, numbers)
+        as_floats = ((Decimal(own), value) for value in others for own in _as_floats(value))
+        return self._claimed(chain(zip(keys, numbers), as_floats))
 
-    def _claim(self, key: object, value: str) -> int:
-        first = self._first.setdefault(key, value)
-        if self._by_value[first] != self._by_value[value]:
-            self.rivals[key] = first, value
-        return self._by_value[first]
+    def _claimed(self, claims: Iterable[tuple[Any, str]]) -> dict[Any, int]:
+        """Each key gets the rank of the first value that claims it."""
+        firsts: dict[Any, str] = {}
+        for key, value in claims:
+            if (first := firsts.setdefault(key, value)) is not value and self._by_value[first] != self._by_value[value]:
+                self.rivals[key] = first, value
+        return dict(zip(firsts, map(self._by_value.__getitem__, firsts.values())))
 
     def rivals_for(self, cell: str) -> tuple[str, ...]:
         """Of a typed number or truth, which has lost the spelling that it had in a file."""
         return self.rivals.get(Decimal(cell) if NUMBER.fullmatch(cell) else cell, ())
+
+
+def _is_short_and_whole(number: str) -> bool:
+    return len(number) <= _LONG and number.isdigit()
 
 
 def _as_floats(value: str) -> Sequence[str]:
