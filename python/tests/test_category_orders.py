@@ -35,7 +35,7 @@ def tallied(texts, weights=None, wanted=None):
 
 
 def plain_folding(counts):
-    return Folding(False, False, False, counts, 1, 0)
+    return Folding(False, False, False, False, counts, 1, 0)
 
 
 def order_of(cells, targets, classes=0, weights=None, cuts=1):

@@ -11,10 +11,11 @@ import polars
 import pyarrow
 import pytest
 from conftest import output_of, python
+from sklearn import ensemble
 from sklearn.metrics import roc_auc_score
 
 import muster
-from muster._categories import tally
+from muster._categories import glimpse, tally
 from muster._categories.texts import Texts
 from muster._forest.categories import Unranked, orders_of
 from muster._forest.rows import Rows, even_slices, part_of
@@ -125,6 +126,13 @@ def test_very_uneven_weights_do_not_blur_the_order(kind):
     model.fit(X, y if kind is RandomForestRegressor else y > 0, random.lognormal(0, 2.5, len(X)))
     ranks = model.to_sklearn()[:-1].transform(X)[:, 0].astype(float)
     assert numpy.corrcoef(ranks, effects)[0, 1] > 0.9
+
+
+def test_a_heavy_row_does_not_decide_its_values_place():
+    (X, effects, random), (new, truth, _) = effects_of_values(0), effects_of_values(1)
+    y, weights = effects + random.normal(size=len(X)), random.lognormal(0, 2.5, len(X))
+    model = RandomForestRegressor(10, max_depth=4, growth="levels", random_state=0)
+    assert model.fit(X, y, weights, features=["value"]).score(new, truth) > 0.85
 
 
 def warning_of_ids(name, are_ids=True):
@@ -244,6 +252,7 @@ def test_equal_rows_that_are_no_copies_still_order_a_category(beside):
     assert model.fit(X, y).score(X, effects > 0) > 0.85
 
 
+@pytest.mark.filterwarnings("error::UserWarning")
 @pytest.mark.parametrize("beside", ["its price", "its brand"])
 def test_nor_is_a_trial_with_as_many_rows_for_each_value_taken_for_copies(beside):
     random = numpy.random.default_rng(0)
@@ -322,6 +331,28 @@ def test_whether_codes_pass_for_measurements_does_not_depend_on_how_they_are_cut
     assert ("different numbers" in outcome(100)) == (rows_to_a_code == 1)
 
 
+@pytest.mark.parametrize("sampled", [100, 1 << 14])
+def test_the_glimpse_is_the_same_however_the_table_is_cut(monkeypatch, sampled):
+    monkeypatch.setattr(glimpse, "_SAMPLED", sampled)
+    monkeypatch.setattr(glimpse, "_SAMPLED_CELLS", sampled)
+    random, names = numpy.random.default_rng(0), pyarrow.array(list(map(str, range(500))), pyarrow.large_string())
+    which, cells = random.integers(500, size=4000), random.choice([0.0, -0.0, 1, numpy.nan, -numpy.nan], (4000, 2))
+    rows = Rows(
+        cells.astype("f4"), random.normal(size=4000), random.integers(3, size=4000) * (numpy.arange(4000) > 200)
+    )
+
+    def merged(cuts):
+        parts = [
+            Unranked(own.start, part_of(rows, own), [Texts.of(names, which[own])]) for own in even_slices(4000, cuts)
+        ]
+        return [
+            own.tolist()
+            for own in glimpse.Glimpse.together([own.glimpse([0], own.hashes_of_values()) for own in parts])
+        ]
+
+    assert merged(1) == merged(3) == merged(50)
+
+
 def customers(values, rows):
     random = numpy.random.default_rng(rows)
     which = random.integers(values, size=rows)
@@ -361,6 +392,17 @@ def test_a_category_that_matters_only_beside_another_feature_is_learnt():
     X = pandas.DataFrame({"c": random.choice(list("abcdef"), 8000), "x": random.normal(size=8000)})
     y = X.c.isin(list("ade")) ^ (X.x > 0)
     assert RandomForestClassifier(20, random_state=0).fit(X[:4000], y[:4000]).score(X[4000:], y[4000:]) > 0.99
+
+
+@pytest.mark.parametrize("values", [1000, 6000])
+def test_so_is_one_of_many_values_as_well_as_from_plain_codes(values):
+    random = numpy.random.default_rng(0)
+    codes, switch = random.integers(values, size=40 * values), random.choice([-1, 1], 40 * values)
+    X, y = pandas.DataFrame({"c": codes, "switch": switch}), random.choice([-1, 1], values)[codes] * switch
+    old, new = slice(30 * values), slice(30 * values, None)
+    theirs = ensemble.RandomForestRegressor(2, random_state=0).fit(X[old], y[old]).score(X[new], y[new])
+    X, model = X.astype({"c": str}), RandomForestRegressor(2, growth="levels", random_state=0)
+    assert model.fit(X[old], y[old]).score(X[new], y[new]) > theirs - 0.03 > 0.9
 
 
 def test_an_outlier_does_not_drown_the_order():
@@ -501,7 +543,7 @@ def test_a_category_of_many_classes_has_further_columns_that_every_interface_kno
         4, max_depth=8, oob_score=True, class_weight="balanced", growth=growth, random_state=0
     )
     expected = answers(model.fit(old, old.y, exclude=["y"]), new), model.oob_score_
-    assert (model.n_features_in_, model.estimators_[0].n_features_in_) == (3, 15)
+    assert (model.n_features_in_, model.estimators_[0].n_features_in_) == (3, 16)
     assert model.feature_importances_.argsort().tolist()[-1:] == [0]
     assert (len(model.feature_importances_), model.feature_importances_.sum()) == (3, pytest.approx(1))
     (tmp_path / "old").mkdir()
@@ -521,10 +563,10 @@ def test_a_category_of_many_classes_has_further_columns_that_every_interface_kno
         new.to_parquet(tmp_path / "new")
         loaded.predict_to(tmp_path / "new", tmp_path / "out")
         assert pandas.read_parquet(tmp_path / "out").prediction.tolist() == model.predict(new).tolist()
-    assert [tree.n_features_in_ for tree in model.estimators_[3:]] == [15, 3, 11]
+    assert [tree.n_features_in_ for tree in model.estimators_[3:]] == [16, 4, 12]
 
 
-@pytest.mark.parametrize(("cells", "columns"), [(0, 5), (4 * 4000, 7), (1 << 26, 15)])
+@pytest.mark.parametrize(("cells", "columns"), [(0, 5), (4 * 4000, 7), (1 << 26, 16)])
 def test_further_columns_at_most_double_a_large_table(monkeypatch, cells, columns):
     monkeypatch.setattr("muster._forest.categories._FURTHER_CELLS", cells)
     table = visits(4000, 0)

@@ -51,7 +51,7 @@ def test_a_frame_with_categories_gets_the_plain_pipelines_answers(model):
     plain = model.to_sklearn()
     assert_array_equal(model.predict(new), plain.predict(new))
     assert_array_equal(model.apply(new), plain[-1].apply(plain[0].transform(new)))
-    price, *shop, age = plain[-1].feature_importances_  # With three classes, the shop has further columns.
+    price, *shop, age = plain[-1].feature_importances_  # The shop has further columns.
     assert model.feature_importances_ == pytest.approx([price, sum(shop), age], rel=1e-14)
 
 

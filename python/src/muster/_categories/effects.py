@@ -15,7 +15,6 @@ from .sums import FOLDS, Scale, Sums
 _FEWEST_ROWS_OUTSIDE = 8
 #: Of a column. Its ranks then still fit two bytes.
 _MOST_COMMON = 1 << 15
-#: Trees can single out each of so few values whatever their order, so all count as common.
 _FEW_VALUES = 16
 #: How many rows' worth of the table's mean a value's mean is mixed with.
 _LEAST_SHRINKAGE, _MOST_SHRINKAGE = 0.01, 1000.0
@@ -37,15 +36,18 @@ class Effects:
         self.means = numpy.bincount(self._channel, self._amounts, self.channels) / scale.rows
         variances = ((self.means if scale.classes else sums.squares / total) - self.means**2).clip(min=1e-300)
         self.spreads, numbers = numpy.sqrt(variances), numpy.arange(slots)
-        #: The pool, and the values whose rows all lie in one fold.
+        #: The pool, and the values whose rows may be one observation's, since they all lie in one fold.
         self.is_lone = (numpy.count_nonzero(self._rows, axis=1) < 2) | (numbers == 0)
         shares = self._rows / self._rows.sum(axis=1, keepdims=True).clip(min=1e-300)
         # Copies share a fold, so the folds are the more uneven the more copies a row has.
         copies = (counts * ((shares - 1 / FOLDS) ** 2).sum(axis=1) * FOLDS / (FOLDS - 1)).clip(1, folding.most_copies)
         outside = (counts * (1 - shares.max(axis=1)) / copies).round()
         self.is_common = (outside >= _FEWEST_ROWS_OUTSIDE) & (counts > folding.too_few) & (numbers <= _MOST_COMMON)
-        if slots - 1 <= _FEW_VALUES and counts.sum() == scale.rows:
-            self.is_common, self.is_lone = counts > 1, counts < 2
+        #: Whether trees can single out each value in any order.
+        self.has_few_values = slots - 1 <= _FEW_VALUES and counts.sum() == scale.rows
+        if self.has_few_values or folding.is_a_list:  # A row's own label then does its value's mean no harm.
+            self.is_common, self.is_lone = (counts > 1) & (numbers <= _MOST_COMMON), counts < 2
+        self.are_most_rows_common = 2 * counts[self.is_common].sum() > scale.rows
         #: By channel, since a value may tell much of some classes and nothing of others.
         self.shrinkages = self._fitting_shrinkages(variances, scale.rows)
         self._strata, self._shifts = self._by_strata(counts)

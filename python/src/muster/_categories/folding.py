@@ -19,13 +19,17 @@ from .tally import Tally
 _ROWS_FOR_A_COMMON_VALUE = 12
 #: A column with about a value for each different row, and with at least so many, may hold the ids of copied rows.
 _SHARE_OF_IDS, _FEWEST_IDS = 0.9, 64
+#: Of the targets' variance, that equal rows may differ by if their features decide the target.
+_LITTLE_NOISE = 0.1
 
 
 class Folding(NamedTuple):
     #: Whether equal rows share a fold. Otherwise folds go by the rows' places.
     by_contents: bool
-    #: Whether rows repeat, and those with one value are all equal.
+    #: Whether rows repeat, and those with one value are all equal, also in their targets.
     may_be_ids: bool
+    #: Whether a new row will mostly equal an old one and have its target, as in a list of prices.
+    is_a_list: bool
     #: Whether the table has no other feature.
     is_alone: bool
     #: Each value's rows, commonest first.
@@ -36,20 +40,26 @@ class Folding(NamedTuple):
     too_few: float
 
 
-def foldings_of(kept: Sequence[Tally], glimpse: Glimpse, features: int) -> list[Folding]:
-    rows = kept[0].rows
+def foldings_of(kept: Sequence[Tally], glimpse: Glimpse, categories: Sequence[int], has_classes: bool) -> list[Folding]:
+    """`categories` are the numbers of their features."""
+    rows, is_alone = kept[0].rows, glimpse.cells.shape[1] == 1
     different = min(rows, glimpse.different_rows()) if glimpse.sizes.max() > 1 else rows
-    by_contents = [glimpse.has_unique_rows(own.counts, rows) for own in kept]
+    by_chance = [
+        different < rows and glimpse.repeats_by_chance(k, own.counts, rows) for k, own in zip(categories, kept)
+    ]
+    by_contents = [glimpse.has_unique_rows(own.counts, rows) and not by_chance[k] for k, own in enumerate(kept)]
     copies = float((glimpse.sizes**2.0).sum() / glimpse.sizes.sum())
     most_common = int((different if any(by_contents) else rows) // _ROWS_FOR_A_COMMON_VALUE)
     too_few = float(-numpy.sort(-numpy.concatenate([own.counts for own in kept]))[most_common:][:1].sum())
+    is_quiet = glimpse.noise(has_classes) < _LITTLE_NOISE
+    has_copies = is_quiet and not is_alone and _FEWEST_IDS <= _SHARE_OF_IDS * different <= _SHARE_OF_IDS**2 * rows
 
-    def may_be_ids(own: Tally) -> bool:
+    def folding_of(own: Tally, is_by_chance: bool, is_by_contents: bool) -> Folding:
         values = len(own.counts) if own.counts.sum() == rows else own.sample.different_values()
-        has_copies = features > 1 and len(own.counts) > 0 and different <= _SHARE_OF_IDS * rows
-        return has_copies and _FEWEST_IDS <= _SHARE_OF_IDS * different <= values
+        may_be_ids = has_copies and not is_by_contents and len(own.counts) > 0 and values >= _SHARE_OF_IDS * different
+        most_copies = copies if is_by_contents else 1
+        return Folding(
+            is_by_contents, may_be_ids, is_by_chance and is_quiet, is_alone, own.counts, most_copies, too_few
+        )
 
-    return [
-        Folding(way, not way and may_be_ids(own), features == 1, own.counts, copies if way else 1, too_few)
-        for own, way in zip(kept, by_contents)
-    ]
+    return list(map(folding_of, kept, by_chance, by_contents))
