@@ -134,7 +134,7 @@ def fail(shift, order):
 
 @pytest.mark.parametrize("name", ["wanted", "dismissed"])
 def test_a_worker_reports_no_error_once_it_is_dismissed(run, name):
-    summons = shifts.Summons(shelf.Place("forest", None, False), "now", 1 << 30)
+    summons = shifts.Summons(shelf.Place("forest", None, False), "now", 1 << 30, 1)
     with on_threads() as night:
         night.client.map("forest").set(shifts.OCCASION, "now")
         summons.order(night.client, 0).set(pickle.dumps(shifts.Order(name, 1, 1, fail)))

@@ -152,3 +152,9 @@ def test_the_parts_that_a_dead_writer_has_uploaded_go_with_its_folder(lab):
     Place.of(f"{lab.url}/job").remove_folder()
     left = lab.direct.call_s3("list_multipart_uploads", Bucket=bucket, Prefix=prefix)["Uploads"]
     assert [upload["Key"] for upload in left] == [f"{prefix}/job-other/file"]
+
+
+def test_a_role_that_may_list_only_its_partitions_reads_them_and_is_warned(lab, caplog):
+    lab.proxy.fault_for = lambda request: "refusal" if "prefix=" in request and "day=" not in request else None
+    assert len(files_in([f"{lab.url}/sales/day=1", f"{lab.url}/sales/day=2"])) == 2
+    assert caplog.text.count("sales may not be listed") == len(caplog.messages) == 1

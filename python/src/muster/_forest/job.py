@@ -126,7 +126,10 @@ class Job(Staff):
 
     def require_room(self, size: int) -> None:
         """Fails at once where the workers would otherwise wait for room that cannot come."""
-        if self.place.folder is None and size > _SURELY_FITTING_BYTES and size > (room := _room_of(self.client)):
+        if self.place.folder is not None or size <= _SURELY_FITTING_BYTES:
+            return
+        # What an earlier driver has stored is a part of that size.
+        if size > (room := _room_of(self.client) + (usage_of(self.client) if self.is_inherited else 0)):
             raise DidNotHappenError(
                 Status.FULL,
                 f"the forest needs about {size:,} bytes for its bins and trees, but the cluster has room for "
@@ -255,11 +258,14 @@ class Job(Staff):
             self._delete_maps(entry[2])  # The run is a restored copy, and the original may still be at work there.
             return False
         self._use(place, record[1], entry[2])
-        can_reach = not self.place.is_temporary or Crew(self._run).local_cores > 0
         self._round = record[2]
-        if can_reach and self.shelf.is_intact():
+        if self._run._folder is None:
+            may_use = not place.is_temporary or Crew(self._run).local_cores > 0
+        else:  # It may have been given because the earlier place was full, or out of reach.
+            may_use = (place.folder or "").startswith(f"{self._run._folder}-")
+        if may_use and self.shelf.is_intact():
             return True
-        if not place.is_temporary and Lasting.are_in(self.map):
+        if may_use and not place.is_temporary and Lasting.are_in(self.map):
             self._begin_round(self._round + 1)
             return True
         self._end()
@@ -293,7 +299,7 @@ class Job(Staff):
             self._lasting.note(order)
         patiently(self.map.set, order.name, self.shelve(terms))
         if self._summons is None:
-            self._summons, self._orders = Summons(self.place, uuid.uuid4().hex[:12], self.memory), 0
+            self._summons, self._orders = Summons(self.place, uuid.uuid4().hex[:12], self.memory, self._run._driver), 0
             self._run.executor._require_latest()
             patiently(self.map.set, OCCASION, self._summons.occasion)
         patiently(self._summons.order(self.client, self._orders).set, pickle.dumps(order))

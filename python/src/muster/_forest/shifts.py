@@ -13,7 +13,7 @@ from .. import worker
 from .._client import Client
 from .._handle import Blocking
 from .._objects import Value
-from .._run.board import patiently, without_deadline
+from .._run.board import Board, patiently, without_deadline
 from .._run.inert import gives_plain_data
 from .._run.serving import MARGIN
 from .._tasks import Task, Tasks
@@ -27,6 +27,8 @@ RECORD, OCCASION = "record", "occasion"
 _IDLE_SECONDS = 10.0
 _RESERVED_SHARE, _MOST_RESERVED_SECONDS = 1 / 8, 30.0
 _SECONDS_TO_CLAIM = 1.0
+#: All workers ask one group.
+_LOOK_AT_DRIVER_SECONDS = 5.0
 #: For a request of a few megabytes, and for a write that has lost to delete its file.
 FIRST_PATIENCE_SECONDS, WRITES_GRACE_SECONDS = 1.0, 60.0
 #: A stage's items are posted in pages, so that a worker need not fetch those of all the others.
@@ -38,6 +40,8 @@ class Summons(NamedTuple):
     #: Of one series of orders. A dismissal ends it, and so does a later driver.
     occasion: str
     memory: int
+    #: The number of its driver, whose successor may want another forest, and so never hear of this one.
+    driver: int
 
     def order(self, client: Client, number: int) -> Value[Blocking]:
         """It holds a pickled `Order`, or else False for the end."""
@@ -101,6 +105,7 @@ class Shift:
         #: The bundles whose latest results it has made, and the longest time that it took to read one.
         self.bundles: list[int] = []
         self.reading_seconds = 0.0
+        self._driver_seen_at = time.monotonic()
 
     def wait_for(self, number: int) -> Order | None:
         def wait() -> Any:
@@ -111,6 +116,10 @@ class Shift:
         return pickle.loads(pickled) if pickled else None
 
     def is_wanted(self) -> bool:
+        if time.monotonic() >= self._driver_seen_at + _LOOK_AT_DRIVER_SECONDS:
+            if patiently(Board(self.client).drivers.get) != self.summons.driver:
+                return False
+            self._driver_seen_at = time.monotonic()
         return bool(patiently(self.map.get, OCCASION) == self.summons.occasion)
 
     def terms_of(self, order: Order) -> Any:

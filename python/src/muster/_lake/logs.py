@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import posixpath
 import threading
 from collections.abc import Iterable, Iterator
@@ -11,6 +12,7 @@ from .._storage import Place
 #: By what their hidden names begin with.
 _LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "_spark_metadata": "a Spark stream"}
 _ENDS_OF_ICEBERGS = (".metadata.json", ".metadata.json.gz")
+_UNSEEN = "%s may not be listed. If it holds a table such as Delta Lake's, outdated files are read too"
 
 
 class Logs:
@@ -26,7 +28,7 @@ class Logs:
         hidden, above = list(hidden), root
         while "=" in posixpath.basename(above.path):
             above = above.parent
-            hidden += self._paths_in(above)
+            hidden += self._paths_in(above, is_above_partition=True)
         for folder, name in map(posixpath.split, sorted(hidden)):
             for log, kind in _LOGS.items():
                 if name.startswith(log) and folder in folders:
@@ -38,12 +40,14 @@ class Logs:
             ):
                 raise _refusal("Iceberg", table)
 
-    def _paths_in(self, folder: Place) -> list[str]:
+    def _paths_in(self, folder: Place, is_above_partition: bool = False) -> list[str]:
         with self._listing:
             if folder.path not in self._listed:
                 try:
                     self._listed[folder.path] = [entry["name"] for entry in folder.entries().values()]
                 except PermissionError:  # A role may be allowed only its own partitions.
+                    if is_above_partition:
+                        logging.getLogger("muster").warning(_UNSEEN, folder.path)
                     self._listed[folder.path] = []
             return self._listed[folder.path]
 
