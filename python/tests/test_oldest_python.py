@@ -46,7 +46,7 @@ for growth in "trees", "levels":
     for source in "table.csv", "table.parquet":
         model.fit(source, "label").save("model")
         loaded = muster.sklearn.load("model")
-        assert loaded.score(source, "label") == model.score(X, table.label) > 0.9
+        assert loaded.score(source, "label") == 1
         assert loaded.predict_to(source, "scores", keep=["tree"]) == 600
         assert (pandas.read_parquet("scores").iloc[:, 2:].to_numpy() == expected).all()
         assert (pickle.loads(pickle.dumps(loaded.to_sklearn())).predict_proba(X) == expected).all()
