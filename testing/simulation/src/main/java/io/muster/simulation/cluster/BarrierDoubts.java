@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One unnamed client's calls on a barrier. It may refuse an anonymous wait only if an anonymous arrival has had no outcome
- * since it last deleted the barrier. Such a wait must have no effect, and any other refusal is passed on.
+ * One unnamed client's calls on a barrier. It may refuse an anonymous arrival only if another has had no outcome
+ * since it last deleted the barrier. Such an arrival must have no effect, and any other refusal is passed on.
  */
 final class BarrierDoubts {
     private final Runnable onRefusal;
@@ -24,6 +24,7 @@ final class BarrierDoubts {
     CompletableFuture<@Nullable Object> follow(
             ModelRequest request, Supplier<CompletableFuture<@Nullable Object>> call) {
         String method = request.isNamedArrival() ? "" : request.method();
+        boolean arrives = method.equals("await") || method.equals("arrive");
         int doubtsBefore = doubts;
         CompletableFuture<@Nullable Object> answer;
         try {
@@ -34,13 +35,12 @@ final class BarrierDoubts {
         var _ = answer.whenComplete((_, failure) -> {
             if (failure == null && method.equals("delete")) {
                 doubtsEnded = Math.max(doubtsEnded, doubtsBefore);
-            } else if (failure instanceof OutcomeUnknownException
-                    && (method.equals("await") || method.equals("arrive"))) {
+            } else if (failure instanceof OutcomeUnknownException && arrives) {
                 doubts++;
             }
         });
         return answer.exceptionallyCompose(failure -> {
-            if (failure instanceof IllegalStateException && method.equals("await") && doubts > doubtsEnded) {
+            if (failure instanceof IllegalStateException && arrives && doubts > doubtsEnded) {
                 onRefusal.run();
                 return CompletableFuture.failedFuture(new DidNotHappenException(Status.NOT_SENT, failure.toString()));
             }
