@@ -153,3 +153,12 @@ with muster.Client(namespace={run!r}) as client:
     client.value("v").set([{{"nested": 1}}])
 """
     output_of(python("-c", program))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=muster.DidNotHappenError, reason="clients widen the term, and the key stays narrow"
+)
+def test_a_key_that_was_set_to_narrow_integers_takes_the_sum_of_more(client):
+    client.map("counts").set("root", numpy.zeros(3, "uint8"))
+    client.map("counts").merge("root", numpy.ones(3, "uint8"))
+    assert client.map("counts").get("root").tolist() == [1, 1, 1]

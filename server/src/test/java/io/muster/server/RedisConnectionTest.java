@@ -28,6 +28,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -119,6 +120,18 @@ class RedisConnectionTest {
 
         handOut(next("receive"), "job");
         assertThat(rest()).isEqualTo("$3\r\njob\r\n+OK\r\n");
+    }
+
+    @Test
+    void aTransactionAnswersPingEchoAndSelectInTheirPlaces() throws Exception {
+        send(
+                "MULTI\r\nPING\r\nMGET k k\r\nECHO a\r\nSELECT 1\r\nINCR k\r\nEXEC\r\nMULTI\r\nSELECT 0\r\nEXEC\r\nQUIT\r\n");
+        String values = "*2\r\n$2\r\n\r\n\r\n$-1\r\n";
+        answer(next(), Values.result(List.of(2L, (values + ":1\r\n").getBytes(StandardCharsets.UTF_8))));
+
+        assertThat(rest().replace("+QUEUED\r\n", ""))
+                .isEqualTo("+OK\r\n*5\r\n+PONG\r\n" + values + "$1\r\na\r\n-ERR DB index is out of range\r\n:1\r\n"
+                        + "+OK\r\n*1\r\n+OK\r\n+OK\r\n");
     }
 
     @Test

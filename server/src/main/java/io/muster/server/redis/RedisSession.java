@@ -333,14 +333,14 @@ final class RedisSession {
     private void send(Transaction ended, RedisRequest exec) {
         List<RedisScript.Step> steps = ended.steps();
         if (steps.isEmpty()) {
-            reply().array(0);
+            ended.writeReplies(new ByteReader(new byte[0]), reply(), connectionCommands::answer);
             return;
         }
         callBytes = ended.weight() + exec.weight; // Holding any less would end the turn.
         caller.call(new RedisScript(reply().version(), true, steps), RedisScript.METHOD, (status, result) -> {
             if (status == Status.OK) {
-                reply().array(steps.size());
-                copyReplies(result, reply());
+                readCount(result);
+                ended.writeReplies(repliesIn(result), reply(), connectionCommands::answer);
             } else {
                 fail(status, result, reply());
             }
@@ -456,12 +456,20 @@ final class RedisSession {
 
     /** Returns how many commands ran. */
     private static long copyReplies(ByteReader result, Resp reply) {
-        result.skip(2); // The list's tag and length.
-        long ran = (Long) Objects.requireNonNull(Values.read(result));
-        result.skip(1); // The tag of the replies, which may be too long to be worth a copy of their own.
-        int length = result.count();
-        reply.out().raw(result.array(), result.skip(length), length);
+        long ran = readCount(result);
+        reply.out().raw(repliesIn(result));
         return ran;
+    }
+
+    private static long readCount(ByteReader result) {
+        result.skip(2); // The list's tag and length.
+        return (Long) Objects.requireNonNull(Values.read(result));
+    }
+
+    /** They follow the count, and may be too long to be worth a copy of their own. */
+    private static ByteReader repliesIn(ByteReader result) {
+        result.skip(1); // Their tag.
+        return result.slice(result.count());
     }
 
     private RedisRequest take() {
