@@ -155,9 +155,7 @@ with muster.Client(namespace={run!r}) as client:
     output_of(python("-c", program))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=muster.DidNotHappenError, reason="clients widen the term, and the key stays narrow"
-)
+@pytest.mark.xfail(strict=True, raises=DidNotHappenError, reason="clients widen the term, and the key stays narrow")
 def test_a_key_that_was_set_to_narrow_integers_takes_the_sum_of_more(client):
     client.map("counts").set("root", numpy.zeros(3, "uint8"))
     client.map("counts").merge("root", numpy.ones(3, "uint8"))
