@@ -513,23 +513,26 @@ def design(random, noise):
     return halves(frame(Product=product, size=size), y + noise * random.normal(size=12_000))
 
 
-@table(r2)
+@table(r2, "ratings")
+@table(r2, "ratings_in_leaves_of_5", min_samples_leaf=5)
 def ratings(random):
     """Students rate lecturers, and both tell little."""
-    student, lecturer = random.integers(1500, size=20_000), zipf(random, 550, 20_000, 0.5)
-    y = (
-        0.3 * random.normal(size=1500)[student]
-        + 0.5 * random.normal(size=550)[lecturer]
-        + 1.2 * random.normal(size=20_000)
-    )
-    X = frame(
-        Student=student,
-        Lecturer=lecturer,
-        Department=lecturer % 14,
-        term=student % 4,
-        age=random.integers(6, size=20_000),
-    )
-    return halves(X, y.round().clip(-2, 2))
+    student, lecturer = random.integers(2200, size=30_000), zipf(random, 850, 30_000, 0.7)
+    y = 0.3 * random.normal(size=2200)[student] + 0.5 * random.normal(size=850)[lecturer]
+    service = (lecturer // 14 % 3 == 0) ^ (random.random(30_000) < 0.1)
+    X = frame(Student=student, Lecturer=lecturer, Department=lecturer % 14, Service=service, term=student % 4)
+    X["age"] = random.integers(6, size=30_000) % (1 + 2 * X.term)
+    return halves(X, (y + 1.2 * random.normal(size=30_000)).round().clip(-2, 2))
+
+
+@table(r2, "menu", 0)
+@table(r2, "noisy_menu", 0.3)
+def menu(random, noise):
+    """Each dish comes at three prices of its own."""
+    dish, size = random.integers([1300, 3], size=(12_000, 2)).T
+    price = 0.01 + random.lognormal(size=(1300, 3)).round(2)[dish, size]
+    y = (random.normal(size=(1300, 1)) + random.normal(0, 0.6, (1300, 3)))[dish, size] + numpy.log(price)
+    return halves(frame(Dish=dish, price=price), y + noise * random.normal(size=12_000), 8000)
 
 
 table(balanced, "ids_oversampled_to_a_balance", 0, False, "oversampled", max_depth=6)(copied)

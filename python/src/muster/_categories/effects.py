@@ -20,6 +20,7 @@ _FEW_VALUES = 16
 _LEAST_SHRINKAGE, _MOST_SHRINKAGE = 0.01, 1000.0
 #: By which the folds' agreement must differ from chance.
 _DEVIATIONS = 2.5
+_ROWS_OF_A_TINY_TABLE = 300
 #: Fewer values of about one count are measured from the table's mean, and not from their own.
 _FEWEST_IN_A_STRATUM = 10
 _CELLS_AT_ONCE = 1 << 20
@@ -52,7 +53,9 @@ class Effects:
         self.shrinkages = self._fitting_shrinkages(variances, scale.rows)
         self._strata, self._shifts = self._by_strata(counts)
         agreement = self._agreement()
-        self.folds_agree, self.folds_disagree = agreement > _DEVIATIONS, agreement < -_DEVIATIONS
+        # A tiny table can seldom prove an effect, and has no use for codes.
+        self.folds_agree = agreement > _DEVIATIONS * min(1, scale.rows / _ROWS_OF_A_TINY_TABLE)
+        self.folds_disagree = agreement < -_DEVIATIONS
         #: Folds disagree in a full panel, and in races. The whole mean is then sound, but other folds' would leak.
         self._has_effect = numpy.full(slots, True) if self.folds_agree else self.is_common & self.folds_disagree
 

@@ -44,22 +44,25 @@ def foldings_of(kept: Sequence[Tally], glimpse: Glimpse, categories: Sequence[in
     """`categories` are the numbers of their features."""
     rows, is_alone = kept[0].rows, glimpse.cells.shape[1] == 1
     different = min(rows, glimpse.different_rows()) if glimpse.sizes.max() > 1 else rows
-    by_chance = [
-        different < rows and glimpse.repeats_by_chance(k, own.counts, rows) for k, own in zip(categories, kept)
+    differ = glimpse.repeats_differ()
+    are_separate = [
+        different < rows and (differ or glimpse.repeats_by_chance(feature, own.counts, rows))
+        for feature, own in zip(categories, kept)
     ]
-    by_contents = [glimpse.has_unique_rows(own.counts, rows) and not by_chance[k] for k, own in enumerate(kept)]
+    by_contents = [glimpse.has_unique_rows(own.counts, rows) and not are_separate[k] for k, own in enumerate(kept)]
     copies = float((glimpse.sizes**2.0).sum() / glimpse.sizes.sum())
     most_common = int((different if any(by_contents) else rows) // _ROWS_FOR_A_COMMON_VALUE)
     too_few = float(-numpy.sort(-numpy.concatenate([own.counts for own in kept]))[most_common:][:1].sum())
     is_quiet = glimpse.noise(has_classes) < _LITTLE_NOISE
+    mostly_repeats = 2 * glimpse.sizes[glimpse.sizes > 1].sum() > glimpse.sizes.sum()
     has_copies = is_quiet and not is_alone and _FEWEST_IDS <= _SHARE_OF_IDS * different <= _SHARE_OF_IDS**2 * rows
 
-    def folding_of(own: Tally, is_by_chance: bool, is_by_contents: bool) -> Folding:
+    def folding_of(own: Tally, is_separate: bool, is_by_contents: bool) -> Folding:
         values = len(own.counts) if own.counts.sum() == rows else own.sample.different_values()
-        may_be_ids = has_copies and not is_by_contents and len(own.counts) > 0 and values >= _SHARE_OF_IDS * different
+        may_be_ids = has_copies and not (is_by_contents or is_separate) and len(own.counts) > 0
+        may_be_ids = may_be_ids and values >= _SHARE_OF_IDS * different
+        is_a_list = is_separate and is_quiet and mostly_repeats
         most_copies = copies if is_by_contents else 1
-        return Folding(
-            is_by_contents, may_be_ids, is_by_chance and is_quiet, is_alone, own.counts, most_copies, too_few
-        )
+        return Folding(is_by_contents, may_be_ids, is_a_list, is_alone, own.counts, most_copies, too_few)
 
-    return list(map(folding_of, kept, by_chance, by_contents))
+    return list(map(folding_of, kept, are_separate, by_contents))
