@@ -46,4 +46,4 @@ The trial showed two wrong answers of the old code, both for a module that was i
 
 A loader that runs another file into an imported module gave a wrong answer too, so the digest is now that of the loader's file.
 
-A folder above such a module that is renamed after `import muster` is seen too, since that import notes the digests of the program's earlier modules. One that is renamed before it is not. A folder's time of change also moves when a file is made in it, or when an overlay copies it up, so it would refuse most programs.
+A folder above such a module that is renamed after `import muster` is seen too, since that import notes the digests of the program's earlier modules. For one that is renamed before it, see [the bug](bugs/swapped-folder-runs-other-code.md).

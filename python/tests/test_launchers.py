@@ -244,6 +244,14 @@ def test_slurm_takes_text_as_text_and_shows_no_secret_in_its_listings(name, slur
     assert not (tmp_path / "oops").exists()
 
 
+def test_slurms_workers_follow_the_drivers_folder(name, slurm, tmp_path):
+    with muster.Run(name, 1, launch=slurm()) as night:
+        for folder in tmp_path / "monday", tmp_path / "tuesday":
+            folder.mkdir()
+            os.chdir(folder)
+            assert night.executor.submit(os.getcwd).result(120) == str(folder)
+
+
 def test_a_worker_knows_the_end_of_its_job(name, slurm, monkeypatch):
     monkeypatch.setenv("SLURM_JOB_END_TIME", str(int(time.time()) + 3600))  # As releases after 22.05 set it.
     with muster.Run(name, 1, launch=slurm()) as night:

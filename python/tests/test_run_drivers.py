@@ -944,6 +944,8 @@ with muster.Run(sys.argv[1], workers=1) as run:
     print(outcome(run, lambda: __import__("pricing").PRICE))
 """
 PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.modules[__name__] = Pricing()"
+FUNCTION = "def price(): return 1\nPRICE = price()"
+LIVE = "sys.path.insert(0, 'live'); import pricing; time.sleep(0.02)"
 
 
 @pytest.mark.parametrize(
@@ -957,6 +959,10 @@ PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.module
         (PLAIN, "turn('old'); sys.path.insert(0, 'current'); import pricing; turn('.')", "ImportError"),
         (PLAIN, "sys.path.insert(0, 'live'); import pricing, muster; swap('live', 'old')", "ImportError"),
         (PLAIN, "sys.path.insert(0, 'live'); import pricing, muster", "1"),
+        (PLAIN, f"{LIVE}; swap('live', 'old')", "ImportError"),
+        (PLAIN, f"{LIVE}; swap('live', 'old'); os.mkdir('live/logs')", "ImportError"),
+        (FUNCTION, f"{LIVE}; swap('live', 'old'); os.mkdir('live/logs')", "ImportError"),
+        (FUNCTION, f"{LIVE}; os.mkdir('logs'); os.mkdir('live/logs')", "1"),
         (PLAIN, "import muster, pricing; run_into(pricing, 'old/pricing.py')", "ImportError"),
         (REPLACED, "import muster, pricing; edit(20)", "ImportError"),
         (REPLACED, "import muster; load('pricing', path); edit(20)", "ImportError"),
@@ -966,7 +972,7 @@ PLAIN, REPLACED = "PRICE = 1", "import sys\nclass Pricing: PRICE = 1\nsys.module
 )
 def test_no_edit_is_missed_before_the_program_names_run(name, tmp_path, monkeypatch, source, steps, outcome):
     (tmp_path / "pricing.py").write_text(source)
-    for folder, text in ("old", "PRICE = 300"), ("live", source):
+    for folder, text in ("old", source.replace("1", "300") if source == FUNCTION else "PRICE = 300"), ("live", source):
         (tmp_path / folder).mkdir()
         (tmp_path / folder / "pricing.py").write_text(text)
     monkeypatch.chdir(tmp_path)

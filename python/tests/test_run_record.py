@@ -144,13 +144,16 @@ def test_a_program_with_no_block_has_failed_if_its_exit_status_says_so(name, end
     ("ending", "state"),
     [
         ("return 'the input is missing'", "failed"),
-        ("with contextlib.suppress(SystemExit): sys.exit(1)\n  raise SystemExit", "finished"),
-        ("threading.Thread(target=sys.exit, args=[1]).start(); time.sleep(0.1); raise SystemExit", "finished"),
+        ("with contextlib.suppress(SystemExit): sys.exit(1)", "finished"),
+        ("raise SystemExit(1)", "failed"),
+        ("exit(1)", "failed"),
+        ("import asyncio\n  async def stop(): sys.exit(1)\n  asyncio.run(stop())", "failed"),
+        ("threading.Thread(target=sys.exit, args=[1]).start(); time.sleep(0.1)", "finished"),
     ],
 )
 def test_and_so_it_has_by_sys_exit_on_a_python_without_monitoring(name, ending, state):
     opening = "import contextlib, sys, threading, time, muster\nvars(sys).pop('monitoring', None)"
-    driver(f"{opening}\ndef main():\n  muster.Run({name!r}, 0)\n  {ending}\nstatus = main()\nsys.exit(status)")
+    driver(f"{opening}\ndef main():\n  muster.Run({name!r}, 0)\n  {ending}\nif status := main(): sys.exit(status)")
     assert record_of(name)["state"] == state
 
 

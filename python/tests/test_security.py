@@ -15,6 +15,7 @@ import pytest
 from conftest import command, eventually, fails_with, output_of, python, running_cluster
 
 import muster
+import muster.worker
 from muster import _run_token
 from muster._net import tls
 
@@ -218,15 +219,30 @@ def test_a_worker_with_a_run_token_stores_a_large_result_and_a_large_error(secur
 
 def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured, worker):
     def secrets():
-        import sys
-
-        return os.environ["MUSTER_TOKEN"], sys.argv[1:]
+        token = muster.worker.client()._session.driver().engine.settings.token()
+        return (
+            token,
+            Path("/proc/self/cmdline").read_text().split("\0")[-4:-1],
+            [text for text in os.environ.values() if token in text],
+        )
 
     with muster.Run("secured", workers=1, cluster=secured.nodes, credentials=worker) as run:
         assert run.executor.submit(secrets).result() == (
             run.client.run_token(run.namespace),
-            ["--parent", str(os.getpid())],
+            ["muster.worker", "--parent", str(os.getpid())],
+            [],
         )
+
+
+def test_a_calls_own_client_reaches_what_its_drivers_does(secured, worker, monkeypatch):
+    def count():
+        with muster.Client() as client:
+            return client.counter("counted by a call and its driver").add()
+
+    monkeypatch.setenv("MUSTER_CLUSTER", ",".join(secured.nodes))
+    monkeypatch.setenv("MUSTER_CREDENTIALS", str(worker))
+    with muster.Run("own-clients", workers=1) as run:
+        assert [count(), run.executor.submit(count).result()] == [1, 2]
 
 
 @pytest.mark.parametrize("setting", ["namespace", "cluster", "tls", "credentials"])

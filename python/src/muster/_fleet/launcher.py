@@ -49,6 +49,8 @@ class Launcher(ABC):
     sees_its_queue = False
     #: Whether `failures` tries a worker out, which tells nothing new while others come or work.
     looks_by_starting_one = False
+    #: Whether its workers make each call in the folder that the driver was in.
+    shares_folder = False
 
     def expect(self, launches: int) -> None:  # noqa: B027
         """Comes before each wave of calls of `start`, and says about how many workers the run will ask for soon.

@@ -2,18 +2,18 @@
 
 from __future__ import annotations
 
+import json
 import os
 import signal
 import socket
 import subprocess
-import sys
 import time
 from concurrent.futures import BrokenExecutor
 from contextlib import suppress
 from itertools import cycle, islice
 from typing import Callable
 
-from . import Event, variables_of
+from . import WHOLE_EVENT, Event, present_path, worker_command
 from .cores import own_cores
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
@@ -24,23 +24,24 @@ _MOST_FAILURES_IN_A_ROW = 8
 _LOOKED_AT_TOGETHER = 32
 #: For a local worker's call to run its `finally` blocks.
 SECONDS_TO_UNWIND = 1.0
-#: As `-m` would, but without the current folder ahead of the driver's path.
-_RUN_MODULE = """import sys
-sys.path[:] = filter(None, sys.path)
-import runpy
-runpy.run_module(sys.argv.pop(1), run_name="__main__", alter_sys=True)"""
 
 
 class _LocalWorker(subprocess.Popen[bytes]):
     """Its input is a socket, on which it says that it has started, and is told to end."""
 
-    def __init__(self, environment: dict[str, str], false_starts: int) -> None:
+    def __init__(self, event: Event, environment: dict[str, str], folder: bytes, false_starts: int) -> None:
         self.false_starts = false_starts
         self._lifeline, its_end = socket.socketpair()
         self._lifeline.setblocking(False)
-        command = [sys.executable, "-u", "-c", _RUN_MODULE, "muster.worker", "--parent", str(os.getpid())]
-        with its_end:  # In a session of its own, since a terminal's Ctrl-C is for the driver.
-            super().__init__(command, env=environment, stdin=its_end.fileno(), start_new_session=True)
+        with its_end:
+            super().__init__(
+                [*worker_command(), "--parent", str(os.getpid())],
+                env={**environment, WHOLE_EVENT: json.dumps(event)},
+                cwd=folder if os.path.isdir(folder) else None,
+                stdin=its_end.fileno(),
+                pass_fds=[int(event["variables_file"])] if "variables_file" in event else [],
+                start_new_session=True,  # A terminal's Ctrl-C is for the driver.
+            )
 
     def has_started(self) -> bool:
         with suppress(OSError):
@@ -61,13 +62,16 @@ class _LocalWorker(subprocess.Popen[bytes]):
 class LocalFleet:
     """Processes of this machine, which end when their driver does."""
 
-    def __init__(self, workers: int, event: Callable[[], Event]) -> None:
+    def __init__(
+        self, workers: int, event: Callable[[], Event], variables: dict[str, str] | None = None, folder: bytes = b""
+    ) -> None:
+        """By default they start with this process's variables and path, and in its folder."""
         self._event = event
+        self._folder = folder
         self.cores = own_cores()
         self._environment = {
             **dict.fromkeys(_THREAD_VARIABLES, str(max(1, self.cores // max(1, workers)))),
-            **os.environ,
-            "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
+            **(variables or {**os.environ, **present_path()}),
         }
         self._turns = cycle(range(workers))
         self.processes = [self._start() for _ in range(workers)]
@@ -96,4 +100,4 @@ class LocalFleet:
             process.end_with_its_programs()
 
     def _start(self, false_starts: int = 0) -> _LocalWorker:
-        return _LocalWorker({**self._environment, **variables_of(self._event())}, false_starts)
+        return _LocalWorker(self._event(), self._environment, self._folder, false_starts)

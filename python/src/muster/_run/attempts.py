@@ -5,7 +5,6 @@ from __future__ import annotations
 import os
 import pickle
 import sys
-import tempfile
 import time
 import traceback
 import uuid
@@ -14,16 +13,19 @@ from functools import partial
 from importlib.machinery import ModuleSpec
 from typing import Any, Callable, NamedTuple
 
+from .._engine import settings as client_settings
 from .._errors import DidNotHappenError, Status, without_secrets
 from .._record.printed import Printed
 from .._run_token import without_signatures
 from .board import Board, patiently, persistently
 from .cache import Cache
-from .code import Code, Imports, current_folders
+from .code import Code, Imports
 from .data import Store
+from .inert import is_marked
 from .messages import Order, Outcome, Setting, pack
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
 from .storage import trust
+from .surroundings import Surroundings
 from .versions import ImportGuard, other_version_error
 
 _LONGEST_TRACEBACK = 20_000
@@ -54,16 +56,12 @@ class Made(NamedTuple):
 class Attempts:
     """One worker's attempts at one driver's calls."""
 
-    def __init__(
-        self, board: Board, driver: int, is_local: bool, has_first_folders: bool = True, earlier: Attempts | None = None
-    ) -> None:
-        """With `has_first_folders`, the process has the folders that its driver had when it opened the run."""
+    def __init__(self, board: Board, driver: int, surroundings: Surroundings, earlier: Attempts | None = None) -> None:
         self.driver = driver
+        #: For the client of the call that is being made: the run's `vectors` and `reuse`.
+        self.vectors, self.reuse = "auto", False
         self._board = board
-        self._is_local = is_local
-        self._folders = current_folders()
-        self._first_folders = self._folders if has_first_folders else None
-        self._folder_was_gone = False
+        self._surroundings = surroundings
         self._classes = Classes()
         self._cache = Cache()
         self._printed = Printed()
@@ -101,10 +99,10 @@ class Attempts:
         self._inputs = Store(self._board, setting.storage, self.driver)
         try:
             with self._printed:
-                self._enter_folders((setting.are_first_folders and self._first_folders) or setting.folders)
+                self._surroundings.enter(setting)
                 if order.question and self._has_code(order.question):
                     return Made(Outcome(_NO_CODE.key, []), {})
-                result, code = self._call(order, drivers, run, setting.inline_bytes)
+                result, code = self._call(order, setting, drivers, run)
             self._inputs.require_fitting(result.data)
         except (KeyboardInterrupt, Interruption):
             raise
@@ -116,8 +114,10 @@ class Attempts:
             return failure
         if code.key not in self._stored_codes:
             self._store_code(code)
-        digest = setting.digest_of_call(order.pickled)
-        return Made(Outcome(code.key, result.parts, None, digest, order.is_pure), result.data)
+        digest = setting.digest_of_call(order.pickled, order.assignments)
+        has_read = self._surroundings.has_read_command_line() and not order.is_pure
+        arguments = setting.command_line[1:] if has_read else None
+        return Made(Outcome(code.key, result.parts, None, digest, order.is_pure, arguments=arguments), result.data)
 
     def fail(self, error: BaseException) -> Made:
         text = "".join(traceback.format_exception(type(error), error, error.__traceback__))
@@ -163,33 +163,22 @@ class Attempts:
             self._compared = own, drivers, own.other_versions(drivers)
         return self._compared[2]
 
-    def _call(self, order: Order, drivers: Code, run: Runner, inline_bytes: int) -> tuple[Pickle, Code]:
+    def _call(self, order: Order, setting: Setting, drivers: Code, run: Runner) -> tuple[Pickle, Code]:
+        client_settings.expects_numpy, inline_bytes = setting.has_numpy, setting.inline_bytes
         read_shared = partial(self._cache.read, self._inputs.read)
         loader, began = Loader(self._classes, self._inputs.read, read_shared, order.tracking_ids), time.time()
         try:
             with ImportGuard(drivers, self._refused):
+                self._surroundings.assign(order.assignments)
                 function, arguments, keywords = loader.load(order.pickled)
+                self.vectors, self.reuse = "auto" if is_marked(function) else setting.vectors, setting.reuse
                 self._imports.look(began)
                 result = ResultPickler(self._classes).pickle(run(function, arguments, keywords), bytes, inline_bytes)
+                self._surroundings.assign(order.assignments)  # If an import could not get them, this raises.
         finally:
             code = self._imports.look(began)
         loader.require_no_lost_writes()
         return result, code
-
-    def _enter_folders(self, folders: list[bytes]) -> None:
-        if self._is_local and folders and (folders != self._folders or self._folder_was_gone):
-            try:
-                os.chdir(folders[0])
-                self._folder_was_gone = False
-            except FileNotFoundError:
-                # In any folder but a deleted one, relative paths would lead to the wrong files.
-                with tempfile.TemporaryDirectory() as stand_in:
-                    os.chdir(stand_in)
-                self._folder_was_gone = True
-            drivers = [os.fsdecode(each) for each in (*self._folders[1:], *folders[1:])]
-            added_by_calls = [each for each in sys.path if each not in drivers and isinstance(each, str)]
-            sys.path[:] = [*map(os.fsdecode, folders[1:]), *added_by_calls]
-            self._folders = folders
 
     def _pickle_failure(self, error: BaseException) -> Pickle:
         with suppress(Exception, SystemExit):

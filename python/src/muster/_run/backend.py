@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import math
 import threading
+from collections import deque
 from concurrent.futures import Future
 from contextvars import ContextVar
 from functools import partial
@@ -71,27 +73,60 @@ class _BackendOfOneParallel(Backend):
         self._futures: set[Future[Any]] = set()
         #: A callback reads the input, which may wait for any other of the run's calls or callbacks.
         self._callbacks = Threads("muster-joblib")
+        self._sending = Threads("muster-joblib-calls")
         self._held: list[str] = []
         self._holding = threading.Lock()
+        #: joblib submits ahead of `n_jobs`, and counts on a pool of that size to hold the rest back.
+        self._most_at_once = math.inf
+        self._under_way = 0
+        self._waiting: deque[tuple[Any, Future[Any]]] = deque()
+        self._counting = threading.Lock()
 
     def configure(self, n_jobs: int = 1, parallel: Any = None, **options: Any) -> Any:
         self.parallel = parallel
         self._access_by_size = partial(_access, options.get("max_nbytes"), options.get("mmap_mode"))
-        return self.effective_n_jobs(n_jobs)
+        effective, workers = self.effective_n_jobs(n_jobs), self._run.workers
+        is_bound = effective < workers if workers else (n_jobs or 0) > 0
+        self._most_at_once = effective if is_bound else math.inf
+        return effective
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], object] | None = None) -> Future[Any]:
-        try:
-            made = self._run.executor._pickle((func, (), {}), self._access_by_size)
-            self._hold_only(list(made.data))
-            future = self._run.executor._submit(func.items[0][0], made)
-        except Exception as error:  # Raised in a callback, it would reach nobody.
-            future = Future()
-            future.set_exception(error)
-        self._futures.add(future)
-        Future.add_done_callback(future, self._futures.discard)
+        future: Future[Any] = Future()
         if callback is not None:
-            Future.add_done_callback(future, partial(self._callbacks.run, callback))
+            future.add_done_callback(partial(self._callbacks.run, callback))
+        self._waiting.append((func, future))
+        self._send_waiting()
         return future
+
+    def _send_waiting(self) -> None:
+        while True:
+            with self._counting:
+                if not self._waiting or self._under_way >= self._most_at_once:
+                    return
+                self._under_way += 1
+                func, outer = self._waiting.popleft()
+            try:
+                made = self._run.executor._pickle((func, (), {}), self._access_by_size)
+                self._hold_only(list(made.data))
+                future = self._run.executor._submit(func.items[0][0], made)
+            except Exception as error:  # Raised in a callback, it would reach nobody.
+                future = Future()
+                future.set_exception(error)
+            self._futures.add(future)
+            Future.add_done_callback(future, partial(self._pass_on, outer))
+
+    def _pass_on(self, outer: Future[Any], ended: Future[Any]) -> None:
+        self._futures.discard(ended)
+        with self._counting:
+            self._under_way -= 1
+        if ended.cancelled():
+            outer.cancel()
+        elif (error := ended.exception()) is not None:
+            outer.set_exception(error)
+        else:
+            outer.set_result(ended.result())
+        if self._most_at_once < math.inf:
+            self._sending.run(self._send_waiting)
 
     def retrieve_result_callback(self, out: Future[Any]) -> Any:
         try:
@@ -110,7 +145,9 @@ class _BackendOfOneParallel(Backend):
         self.reset_batch_stats()
 
     def abort_everything(self, ensure_ready: bool = True) -> None:
-        for future in list(self._futures):
+        with self._counting:
+            waiting, self._waiting = self._waiting, deque()
+        for future in [*(outer for _, outer in waiting), *self._futures.copy()]:
             future.cancel()
 
     def _hold_only(self, digests: list[str]) -> None:

@@ -33,12 +33,12 @@ class Call:
     #: Whether its function is marked as giving plain data.
     is_plain = False
 
-    def __init__(self, function: str, is_pure: bool, setting: str, made: Pickle) -> None:
+    def __init__(self, function: str, is_pure: bool, setting: str, made: Pickle, assignments: bytes) -> None:
         #: Its name, a colon, and the line that tells it from namesakes such as lambdas.
         self.function = function
-        self._order = setting, made.parts, made.tracking_ids, is_pure
+        self._order = setting, made.parts, made.tracking_ids, is_pure, assignments
         self.setting = setting
-        self.own_bytes = made.inline_bytes + _BYTES_PER_CALL
+        self.own_bytes = made.inline_bytes + len(assignments) + _BYTES_PER_CALL
         #: Its large arguments, until they are stored.
         self.data = made.data
         #: The room that they take in the cluster, by their digests.
@@ -55,7 +55,7 @@ class Call:
 
     def drop_arguments(self) -> list[str]:
         """A future outlives its call, and must not keep them. Returns the digests that it held."""
-        held, self.held, self.data, self._order = self.held, [], {}, ("", [], {}, False)
+        held, self.held, self.data, self._order = self.held, [], {}, ("", [], {}, False, b"")
         return held
 
 

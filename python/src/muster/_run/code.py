@@ -30,6 +30,7 @@ from .._import_witness import (
 from .._release import RELEASE
 from .import_times import earliest_import_of
 from .pickling import digest_of
+from .swaps import may_be_swapped
 
 #: For an installed file that changed about when it was imported.
 _UNKNOWN = "unknown"
@@ -171,11 +172,11 @@ def note_done_without(spec: ModuleSpec) -> None:
 
 
 def current_folders() -> list[bytes]:
-    """The current folder, and then those in which modules are looked for."""
+    """The current folder, which is empty if it has been deleted, and then those in which modules are looked for."""
     try:
         return _encoded(os.getcwd(), *sys.path)
-    except FileNotFoundError:  # The current folder has been deleted.
-        return []
+    except FileNotFoundError:
+        return _encoded("", *sys.path)
 
 
 @lru_cache(maxsize=1)
@@ -240,6 +241,7 @@ def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | No
         elif (
             max([changed_at, *_times_of_links_to(spec)]) > earliest_import_of(spec.name)
             or found_on_arrival.get(spec.origin, digest) != digest
+            or may_be_swapped(spec, earliest_import_of(spec.name))
         ):
             digest = _DOUBTFUL + _PROCESS
     _seen[spec.name] = spec, digest

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import concurrent.futures
+import os
+import sys
 import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -14,9 +16,10 @@ from types import FunctionType
 from typing import Any, Callable, TypeVar
 
 from .._errors import MusterError
+from .assignments import Assignments
 from .board import Board, follows_unfinished
 from .calls import Call, Ending, Ledger
-from .code import Code, Imports, current_folders
+from .code import Imports, current_folders
 from .collector import Collector
 from .data import Inputs
 from .dispatch import Dispatch
@@ -28,6 +31,7 @@ from .pickling import Access, CallPickler, Classes, Pickle
 from .plain_calls import PlainCalls
 from .results import Results
 from .reuse import PureFunction, Reuse
+from .surroundings import VariablesFile
 from .threads import Threads
 
 T = TypeVar("T")
@@ -40,6 +44,7 @@ class RemoteFuture(Future[T]):
         self._call = call
 
     def cancel(self) -> bool:
+        self._executor._require_own_process()
         if not self.done() and self._executor._dispatch.withdraw(self._call):
             self._executor._inheritance.refuse_for(self._call)
             self._executor._ledger.announce_cancelling(self._call)
@@ -68,25 +73,30 @@ class Executor(concurrent.futures.Executor):
     """A call is run again if its worker dies, and the first outcome that is stored is its only one."""
 
     def __init__(
-        self, board: Board, inputs: Inputs, driver: int, collected: int, workers: int, setting: Setting, reuse: bool
+        self, board: Board, inputs: Inputs, driver: int, collected: int, workers: int, setting: Setting
     ) -> None:
-        """The setting's code and folders are filled in for each call."""
+        """What may change in the setting is filled in for each call."""
+        self._pid = os.getpid()
+        self._variables = VariablesFile()
         self._board = board
         self._inputs = inputs
         self._driver = driver
         self._classes = Classes()
         self._plain_calls = PlainCalls()
         self._imports = Imports(with_installed=False)
+        self._assignments = Assignments()
         self._first_setting = setting
-        #: The code, folders, setting and key of the last call. Threads replace all of it at once.
-        self._latest: tuple[Code | None, list[bytes], Setting, str] = None, [], setting, ""
+        #: What the last call's setting was made of, that setting, and its key. Threads replace all of it at once.
+        self._latest: tuple[tuple[object, ...], Setting, str] = (), setting, ""
         self._callbacks = Threads("muster-callbacks")
         self._equal_works: Counter[str] = Counter()
         self._refusal: BaseException | None = None
         self._ended = False
+        #: Why calls have been left unmade, if any have.
+        self._dropped_by: BaseException | None = None
         self._submitted = 0
         self._ledger = Ledger(inputs)
-        self._reuse = Reuse(reuse)
+        self._reuse = Reuse(setting.reuse)
         intake = Intake(board, inputs, lambda: results.kept_bytes)
         results: Results = Results(board, driver, collected, self._classes, intake.room)
         self._inheritance = Inheritance(board, driver, self._imports, self._reuse, results)
@@ -106,6 +116,7 @@ class Executor(concurrent.futures.Executor):
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
 
     def submit(self, function: Callable[..., T], /, *arguments: Any, **keywords: Any) -> Future[T]:
+        self._require_own_process()
         made = self._plain_calls.pickle(function, arguments, keywords, self._first_setting.inline_bytes)
         return self._submit(function, made or self._pickle((function, arguments, keywords)))
 
@@ -120,6 +131,8 @@ class Executor(concurrent.futures.Executor):
         return (result for chunk in chunks for result in chunk)  # type: ignore[misc]
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        if self._pid != os.getpid():  # A forked child leaves the calls to its parent.
+            return
         with self._ledger.lock:
             self._refusal = self._refusal or RuntimeError("cannot schedule new futures after shutdown")
             futures = list(self._ledger.futures.values())
@@ -131,6 +144,7 @@ class Executor(concurrent.futures.Executor):
             self._callbacks.join()
 
     def _pickle(self, call: tuple[Any, ...], access_by_size: Callable[[int], Access] | None = None) -> Pickle:
+        self._require_own_process()
         self._require_open()
         return CallPickler(self._classes, access_by_size).pickle(call, bytes, self._first_setting.inline_bytes)
 
@@ -152,22 +166,27 @@ class Executor(concurrent.futures.Executor):
     def _call_of(self, function: Callable[..., Any], made: Pickle) -> Call:
         if made.data:
             self._inputs.store.require_fitting(made.data)
+        self._require_open()
         setting, key = self._present_setting()
-        call = Call(*_identity_of(function), key, made)
+        name, is_pure = _identity_of(function)
+        assignments = b"" if is_pure or is_marked(function) else self._assignments.packed()
+        call = Call(name, is_pure, key, made, assignments)
         call.is_plain = is_marked(function)
         if self._inheritance.by_digest:
-            call.digest = setting.digest_of_call(made.parts)
+            call.digest = setting.digest_of_call(made.parts, assignments)
         return call
 
     def _present_setting(self) -> tuple[Setting, str]:
-        code, folders, latest = self._imports.look(), current_folders(), self._latest
-        if code is not latest[0] or folders is not latest[1]:
-            are_first = folders == self._first_setting.folders
-            setting = self._first_setting._replace(code=code.packed, folders=folders, are_first_folders=are_first)
+        code, folders, variables = self._imports.look(), current_folders(), self._variables.look()
+        command_line, has_numpy, latest = [*sys.argv], "numpy" in sys.modules, self._latest
+        if (parts := (code, folders, variables, command_line, has_numpy)) != latest[0]:
+            setting = self._first_setting._replace(
+                code=code.packed, folders=folders, variables=variables, command_line=command_line, has_numpy=has_numpy
+            )
             key, packed = setting.packed()
             self._dispatch.settings.setdefault(key, packed)
-            latest = self._latest = code, folders, setting, key
-        return latest[2], latest[3]
+            latest = self._latest = parts, setting, key
+        return latest[1], latest[2]
 
     def _inherits(self, call: Call) -> bool:
         """Says whether an earlier driver's result has ended the call."""
@@ -184,6 +203,11 @@ class Executor(concurrent.futures.Executor):
 
         if digests:
             self._dispatch.freeing.run(release)
+
+    def _require_own_process(self) -> None:
+        """A child's calls would have the numbers of its parent's, and so be taken for those."""
+        if self._pid != os.getpid():
+            raise RuntimeError("only the process that opened a run can use it: use a thread, or open another run here")
 
     def _require_open(self) -> None:
         if self._refusal is not None:
@@ -211,6 +235,7 @@ class Executor(concurrent.futures.Executor):
         with self._ledger.lock:
             self._refusal, self._ended = self._refusal or reason, True
             calls = list(self._ledger.futures)
+            self._dropped_by = self._dropped_by or (reason if calls else None)
         self._dispatch.stop()
         for call in calls:
             self._ledger.settle(call, Ending(failure=reason))

@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import dis
 import sys
 import threading
 from functools import wraps
-from types import CodeType
+from types import CodeType, FrameType
 from typing import Any, Callable, NoReturn
 
 #: Python has it from 3.12 on.
 _monitoring: Any = getattr(sys, "monitoring", None)
 #: Python sets the others aside for debuggers, profilers and the like.
 _TOOLS = (4, 3)
+_UNKNOWN_STATUS = (
+    "the program ended by a SystemExit whose status this Python does not tell, so its work is kept: "
+    "open the run in a with block, or close it"
+)
 
 
 class _Mark:
@@ -28,7 +33,8 @@ class _Mark:
 class ExitWatch:
     """It costs a call for each frame that an exception leaves, so it runs only while some run has no `with` block.
 
-    Before Python 3.12 only tracing, which slows the whole program, shows exceptions. There it wraps `sys.exit`.
+    Before Python 3.12 only tracing, which slows the whole program, shows exceptions. There it wraps `sys.exit`,
+    and of any other exit knows only that the program did not reach its end.
     """
 
     def __init__(self) -> None:
@@ -36,25 +42,32 @@ class ExitWatch:
         self._lock = threading.RLock()
         self._tool: int | None = None
         self._outermost: CodeType | None = None
+        #: Where nothing tells of exceptions: the program's outermost frame.
+        self._frame: FrameType | None = None
         self._exit: SystemExit | None = None
         self._plain_exit: Callable[..., NoReturn] | None = None
 
     def error(self) -> BaseException | None:
         """What has ended the program, if anything has."""
-        return self._exit or getattr(sys, "last_value", None)
+        known = self._exit or getattr(sys, "last_value", None)
+        if known is None and (frame := self._frame) is not None:
+            last = dis.opname[frame.f_code.co_code[frame.f_lasti]]
+            return None if last.startswith("RETURN_") else SystemExit(_UNKNOWN_STATUS)
+        return known
 
     def begin_for(self, run: object) -> None:
         with self._lock:
             self._runs.add(id(run))
-            if _monitoring is None and self._plain_exit is None:
-                self._plain_exit, sys.exit = sys.exit, self._marking(sys.exit)
-            if _monitoring is None or self._tool is not None:
+            if self._tool is not None or self._plain_exit is not None:
                 return
             frame = sys._current_frames().get(threading.main_thread().ident or 0)
-            while frame is not None:
-                self._outermost, frame = frame.f_code, frame.f_back
-            self._tool = next((tool for tool in _TOOLS if _monitoring.get_tool(tool) is None), None)
-            if self._tool is not None:
+            while frame is not None and frame.f_back is not None:
+                frame = frame.f_back
+            self._outermost = None if frame is None else frame.f_code
+            self._tool = next((tool for tool in _TOOLS if _monitoring and _monitoring.get_tool(tool) is None), None)
+            if self._tool is None:
+                self._frame, self._plain_exit, sys.exit = frame, sys.exit, self._marking(sys.exit)
+            else:
                 _monitoring.use_tool_id(self._tool, "muster")
                 _monitoring.register_callback(self._tool, _monitoring.events.PY_UNWIND, self._on_unwind)
                 _monitoring.set_events(self._tool, _monitoring.events.PY_UNWIND)
@@ -69,7 +82,7 @@ class ExitWatch:
             if not self._runs and (plain := self._plain_exit) is not None:
                 if getattr(sys.exit, "__wrapped__", None) is plain:  # Or the program has put its own there.
                     vars(sys)["exit"] = plain
-                self._plain_exit = None
+                self._plain_exit = self._frame = None
 
     def _marking(self, plain: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
         @wraps(plain)

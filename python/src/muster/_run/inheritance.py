@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 import threading
 from collections import deque
 from typing import NamedTuple
@@ -122,7 +123,8 @@ class Inheritance:
                 for number, packed in zip(report[2::2], report[3::2]):
                     if isinstance(packed, bytes) and not isinstance(fields := unpack(packed), str):
                         estate.kept.add(outcome := Outcome(*fields))
-                        if outcome.pickled and outcome.traceback is None and self._reuse.allows(outcome.is_pure):
+                        is_valid = outcome.traceback is None and outcome.arguments in (None, sys.argv[1:])
+                        if outcome.pickled and is_valid and self._reuse.allows(outcome.is_pure):
                             estate.outcomes[number] = outcome
         return estates
 

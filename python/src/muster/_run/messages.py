@@ -17,10 +17,19 @@ class Setting(NamedTuple):
 
     #: The program's modules, packed, as the driver had them when it submitted the calls.
     code: bytes
-    #: The driver's current folder and `sys.path`, and whether they are as when it opened the run.
+    #: The driver's current folder and `sys.path`.
     folders: list[bytes]
-    are_first_folders: bool
-    has_local_workers: bool
+    #: Whether the run's workers enter that folder.
+    shares_folder: bool
+    command_line: list[str]
+    #: The length and the start, in the local workers' file, of the driver's changes to its environment.
+    variables: tuple[int, int]
+    #: The driver's variables that a worker's event may have replaced.
+    client_variables: dict[str, str]
+    #: The run's `vectors` and `reuse`, and whether the driver has imported NumPy.
+    vectors: str
+    reuse: bool
+    has_numpy: bool
     #: Where large data is, and results' is to go, if not in the cluster.
     storage: str | None
     #: A longer pickle is stored apart.
@@ -32,10 +41,10 @@ class Setting(NamedTuple):
         packed = pack(self)
         return f"{RELEASE}-{digest_of(packed)}", packed
 
-    def digest_of_call(self, pickled: Parts) -> str:
+    def digest_of_call(self, pickled: Parts, assignments: bytes) -> str:
         """A later driver finds a call's result by this."""
         digest = hashlib.sha256()
-        for part in (*pickled, *self.folders[: self.has_local_workers]):
+        for part in (*pickled, assignments, *self.folders[: self.shares_folder]):
             digest.update(b"%d:%b" % (len(part), part) if isinstance(part, bytes) else part[0].encode())
         return digest.hexdigest()[:32]
 
@@ -49,6 +58,8 @@ class Order(NamedTuple):
     tracking_ids: dict[str, str]
     #: Whether any later driver may reuse its result.
     is_pure: bool
+    #: What the driver had assigned to its modules' variables.
+    assignments: bytes
     #: The key of an earlier worker's code. If this worker's files equal that, the call has a result and is not made.
     question: str
 
@@ -69,6 +80,8 @@ class Outcome(NamedTuple):
     #: For a failure: where the call was made, and the last lines that it printed.
     worker: str = ""
     printed: str = ""
+    #: The driver's arguments, if the result may depend on them.
+    arguments: list[str] | None = None
 
 
 def pack(message: tuple[Any, ...]) -> bytes:

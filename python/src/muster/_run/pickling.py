@@ -20,6 +20,10 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import cloudpickle
 
+from .._engine.settings import numpy_finder
+from .._wire.vectors import imported_numpy
+from .generators import Lasting, reduce_if_global
+
 #: Shorter data travels inside its call or result.
 LARGE_BYTES = 256 << 10
 #: Each buffer that is stored apart takes calls of its own, which only sharing repays.
@@ -33,8 +37,8 @@ Read = Callable[[str, int], memoryview]
 
 #: The classes that calls were pickled with, by process id and tracking id.
 _sent: WeakValueDictionary[tuple[int, str], type] = WeakValueDictionary()
-#: The attributes with which each copy of a driver's class last came.
-_filled: WeakKeyDictionary[type, set[str]] = WeakKeyDictionary()
+#: The attributes that each copy of a driver's class was made with, less those that it has ever been filled with.
+_innate: WeakKeyDictionary[type, set[str]] = WeakKeyDictionary()
 
 
 class Shared:
@@ -138,9 +142,17 @@ class ResultPickler(_Pickler):
 
 
 class SharedPickler(_Pickler):
+    def __init__(self) -> None:
+        super().__init__()
+        self._lasting: dict[int, Lasting] = {}
+
     def reducer_override(self, value: Any) -> Any:
         if type(value) is FunctionType and value.__module__ == cloudpickle.Pickler.__module__:
             return NotImplemented  # Each function that goes by value needs several of these, which go by name.
+        if value is imported_numpy:
+            return numpy_finder, ("auto",)
+        if reduced := reduce_if_global(value):
+            return reduced
         if type(value) is Shared:
             self._made.needs.extend(value.needs)
         elif type(value) is TypeVar:
@@ -151,6 +163,8 @@ class SharedPickler(_Pickler):
             self._made.data.update(array.data)
             return Shared(array.parts, array.classes, access).__reduce__()
         reduced = super().reducer_override(value)
+        if type(value) is FunctionType and reduced is not NotImplemented:
+            Lasting.mark(reduced[2][1]["__globals__"], self._lasting)
         is_class_by_value = issubclass(type(value), type) and reduced is not NotImplemented and len(reduced) > 2
         return self._reduce_class(value, reduced) if is_class_by_value else reduced
 
@@ -228,9 +242,15 @@ class Loader:
         self._read = read
         self._read_shared = read_shared or read
         self._watched: list[tuple[Any, str]] = []
+        #: Whether a class has got its `__hash__` only after some of its instances may have been used as keys.
+        self.has_late_hash = False
 
     def load(self, pickled: Parts) -> Any:
-        return self._load(pickled, self._read, ())
+        value = self._load(pickled, self._read, ())
+        if self.has_late_hash:
+            self.has_late_hash, self._watched, value = False, [], None
+            value = self._load(pickled, self._read, ())
+        return value
 
     def load_shared(self, pickled: Parts, classes: Sequence[type], access: Access) -> Any:
         def read(digest: str, size: int) -> memoryview:
@@ -282,10 +302,12 @@ def _define_class(name: str, make: Callable[..., type], arguments: tuple[Any, ..
 
 
 def _fill_class(kind: type, filling: tuple[Callable[[type, Any], object], Any]) -> None:
-    fill, state = filling
-    if id(kind) not in _loading.get()[0].classes.originals:
-        for lost in _filled.get(kind, set()).difference(state[0]):
-            with suppress(AttributeError, TypeError):  # A call has removed it, or no class can be without it.
-                type.__delattr__(kind, lost)
-        _filled[kind] = set(state[0])
+    """Each call gets the class as the driver had it, without anything that earlier calls have added."""
+    (fill, state), loader = filling, _loading.get()[0]
+    if id(kind) not in loader.classes.originals:
+        loader.has_late_hash |= state[0].get("__hash__") is not None and vars(kind).get("__hash__") is None
+        innate = _innate[kind] = _innate.get(kind, set(vars(kind))).difference(state[0])
+        for added in set(vars(kind)).difference(innate, state[0]):
+            with suppress(AttributeError, TypeError):  # No class can be without some.
+                type.__delattr__(kind, added)
         fill(kind, state)

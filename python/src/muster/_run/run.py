@@ -19,6 +19,7 @@ from .._errors import DidNotHappenError, MusterError, Status
 from .._fleet import Event
 from .._fleet.cores import own_cores
 from .._fleet.launched import LaunchedFleet
+from .._fleet.launcher import Launcher
 from .._fleet.local import LocalFleet
 from .._handle import Blocking
 from .._namespaces import Namespace
@@ -26,7 +27,7 @@ from .._objects import Counter
 from .._record.recorder import Recorder
 from .._release import RELEASE
 from .board import GONE, Board, first_of_generation, follows_unfinished, last_of_generation, patiently
-from .code import current_folders
+from .clients import RunClient
 from .data import Inputs, Store, clear_before, delete_own
 from .executor import Executor
 from .exits import exit_watch
@@ -94,16 +95,22 @@ class Run:
                 raise TypeError(f"{option} must be True or False, not {value!r}")
         with Client(cluster, **settings) as opener:
             self.namespace = _create_or_reopen(opener, name, ttl)
+        client = RunClient(cluster, namespace=self.namespace, **settings)
         #: A client in the run's namespace. Names that begin with "run/" are the run's own.
-        self.client = Client(cluster, namespace=self.namespace, **settings)
+        self.client: Client = client
         storage = (os.environ.get("MUSTER_STORAGE") or None) if storage is None else storage
         self._folder = None if storage is None else folder_in(os.fspath(storage), self.client)
         self._board = Board(self.client)
         setting = Setting(
             code=b"",
-            folders=current_folders(),
-            are_first_folders=True,
-            has_local_workers=launch is None,
+            folders=[],
+            shares_folder=launch is None or (isinstance(launch, Launcher) and launch.shares_folder),
+            command_line=[],
+            variables=(0, 0),
+            client_variables=_variables_hidden_by(cluster),
+            vectors=settings.get("vectors", "auto"),
+            reuse=reuse,
+            has_numpy=False,
             storage=self._folder,
             inline_bytes=max(
                 _LEAST_INLINE_BYTES, min(LARGE_BYTES, _INLINE_BYTES_OF_ALL_WORKERS // (self.workers or 1))
@@ -113,13 +120,17 @@ class Run:
         )
         self._require_version_7()
         self._driver = patiently(self._board.drivers.add)
+        client._driver, client._may_inherit = self._driver, reuse
         collected = self._take_over(self._driver, self._driver - 1, setting.call_limit, duplicates)
         self._inputs = Inputs(Store(self._board, self._folder, self._driver))
-        self.executor = Executor(self._board, self._inputs, self._driver, collected, self.workers, setting, reuse)
+        self.executor = Executor(self._board, self._inputs, self._driver, collected, self.workers, setting)
         self._event = partial(_event_for, self.client, self.namespace)
 
         def own_event() -> Event:
-            return {**self._event(is_local=launch is None), "driver": str(self._driver)}
+            local = (
+                {} if launch else {"follows": "folder path", "variables_file": str(self.executor._variables.fileno())}
+            )
+            return {**self._event(is_local=launch is None), **local, "driver": str(self._driver)}
 
         self._fleet = (
             LaunchedFleet(self.workers, own_event, self._board, launch)
@@ -154,6 +165,7 @@ class Run:
 
     def share(self, value: object) -> Shared:
         """Stores a large value once. Pass the result to calls in its place; a worker fetches it only once."""
+        self.executor._require_own_process()
         made = SharedPickler().pickle(value, large_bytes=_SHARED_APART_BYTES)
         self._inputs.store.require_fitting(made.data)
         shared = Shared(made.parts, made.classes)
@@ -185,6 +197,7 @@ class Run:
 
     def cancel(self) -> None:
         """Drops the namespace, which fails the futures and all waiters, and interrupts the workers' calls."""
+        self.executor._require_own_process()
         folders = [self._folder]
         try:
             with self._cancelling:
@@ -233,11 +246,17 @@ class Run:
         return drivers.compare_and_set(self._driver, last + 1) or drivers.get() > last
 
     def _end_with_program(self) -> None:
-        """A program that never closes its run has still not failed, unless an exception has ended it."""
+        """As with any executor, a program that never closes its run and has not failed waits for its calls."""
         if self._pid != os.getpid():
             return
-        self.executor._reuse.report()
         error = exit_watch.error() if _is_failure(exit_watch.error()) else None
+        try:
+            if error is None:
+                self.executor.shutdown()
+                error = self.executor._dropped_by
+        except BaseException as interruption:
+            error = interruption
+        self.executor._reuse.report()
         self._record.end("finished" if error is None else "failed", error)
         if error is None:
             with suppress(MusterError):
@@ -290,6 +309,7 @@ class Run:
             self.client.close()  # First, since the tender may be waiting for a cluster that is away.
         finally:
             self._stop_workers()
+            self.executor._variables.close()
 
     def _stop_workers(self) -> None:
         self._closing.set()
@@ -316,6 +336,12 @@ def _is_failure(error: BaseException | None) -> bool:
         return error.code not in (None, 0)
     # Click and Typer end a command with an exception of their own.
     return not (error is None or isinstance(error, GeneratorExit) or getattr(error, "exit_code", None) == 0)
+
+
+def _variables_hidden_by(cluster: str | Sequence[str] | None) -> dict[str, str]:
+    """A launched worker's `MUSTER_CLUSTER` is its run's, which need not be the one that the driver's clients reach."""
+    default = os.environ.get("MUSTER_CLUSTER")
+    return {"MUSTER_CLUSTER": default} if default and cluster not in (None, default, default.split(",")) else {}
 
 
 def _create_or_reopen(client: Client, name: str, ttl: float | None) -> Namespace:

@@ -65,6 +65,8 @@ class Worker(WorkerState):
             except RunCancelled:
                 self._hand_back()
                 raise
+            finally:
+                self.surroundings.leave()
         return self.calls_made
 
     def _make_calls(self, idle_seconds: float, has_place: Callable[[], bool]) -> None:
@@ -115,7 +117,7 @@ class Worker(WorkerState):
     def _follow_driver(self) -> bool:
         latest = patiently(self.board.drivers.get)
         if self.only_driver is None and latest != self.attempts.driver:
-            self.attempts = Attempts(self.board, latest, is_local=False, earlier=self.attempts)
+            self.attempts = Attempts(self.board, latest, self.surroundings, earlier=self.attempts)
         return latest == self.attempts.driver
 
     def _next(self, idle_seconds: float) -> list[Any] | None:

@@ -132,12 +132,12 @@ class Watch:
         worker = self._worker
         event = {key: str(value) for key, value in worker.event.items() if value is not None}
         event.update(driver=str(worker.attempts.driver), stands_in_for=str(number), ticket="")
-        event.update(follows_folders=str(worker.is_local), seconds=str(worker.seconds_left()))
+        event.update(seconds=str(worker.seconds_left()))
         with self._changed:
             if not (self._has_ended or self._has_stand_in()):
                 if self._stand_in is not None:
                     self._stand_in.stop()
-                self._stand_in = LocalFleet(1, lambda: event)
+                self._stand_in = LocalFleet(1, lambda: event, worker.first_variables, worker.first_folder)
 
     def _has_stand_in(self) -> bool:
         return self._stand_in is not None and self._stand_in.processes[0].poll() is None

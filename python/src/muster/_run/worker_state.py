@@ -2,12 +2,16 @@
 
 from __future__ import annotations
 
+import os
 import time
 from collections.abc import Mapping
 from typing import Any
 
+from .._fleet import present_path
 from .attempts import Attempts
 from .board import Board
+from .code import current_folders
+from .surroundings import Surroundings
 
 _SECONDS_TO_LEAVE = 0.5
 
@@ -20,8 +24,10 @@ class WorkerState:
         self.only_driver = int(event["driver"]) if "driver" in event else None
         #: For a stand-in, the number of the call that keeps its worker busy. Otherwise 0.
         self.stands_in_for = int(event.get("stands_in_for", 0))
-        self.is_local = event.get("follows_folders", str("parent" in event)) == "True"
-        self.attempts = Attempts(board, self.only_driver or 0, self.is_local, has_first_folders=not self.stands_in_for)
+        #: What a stand-in starts with, whatever calls have changed since.
+        self.first_folder, self.first_variables = current_folders()[0], {**os.environ, **present_path()}
+        self.surroundings = Surroundings(event)
+        self.attempts = Attempts(board, self.only_driver or 0, self.surroundings)
         self._end = time.monotonic() + seconds - _SECONDS_TO_LEAVE
         #: Its lease on the line.
         self.seat = 0

@@ -70,6 +70,7 @@ class Tasks(SharedObject[Form]):
     @remote
     def wait(self, *, limit: float | None = None) -> Request[bool]:
         """Waits, without doing any, until every task is done, and says whether that was within `limit`."""
+        self._check()
         request = self._request("wait", "await", self._terms.count_of_tasks, limit=limit)
         return request.then(lambda _: True).or_at_wait_limit(False)
 
@@ -175,7 +176,12 @@ class Tasks(SharedObject[Form]):
             return None, None
         return None, Map(self, "map", then_get[0])._request("read", "get", then_get[1])
 
+    def _check(self) -> None:
+        if self._terms.check is not None:
+            self._terms.check(self)
+
     def _begin(self, then_get: tuple[str, str] | None = None) -> Loop:
+        self._check()
         holder = self._terms.holder or f"{os.uname().nodename}/{os.getpid()}"
         session = cast("Session", self._runner)
         count = self._terms.count_of_tasks

@@ -53,6 +53,8 @@ class Terms(NamedTuple):
     job: str | None = None
     #: The seconds after which a loop ends, even if the tasks are not done.
     limit: float | None = None
+    #: Is given the set before a loop or a wait, and may refuse it.
+    check: Callable[[Any], None] | None = None
 
 
 def operation(type_name: str, name: str, method: str, arguments: tuple[object, ...]) -> bytes:

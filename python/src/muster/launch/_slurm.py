@@ -4,12 +4,11 @@ from __future__ import annotations
 
 import os
 import shlex
-import sys
 from collections.abc import Collection
 from contextlib import suppress
 from functools import cache
 
-from .._fleet import Event, variables_of
+from .._fleet import Event, present_path, variables_of, worker_command
 from .._fleet.launcher import Cause, Launcher, fleet_of, ticket_of, with_ticket
 from ._commands import IDLE_SECONDS, output_of, require
 
@@ -48,12 +47,12 @@ _SCRIPT = """#!/bin/sh
 {exports}
 export OMP_NUM_THREADS="${{OMP_NUM_THREADS:-${{SLURM_CPUS_PER_TASK:-1}}}}"
 [ -z "$SLURM_JOB_END_TIME" ] || export MUSTER_SECONDS=$((SLURM_JOB_END_TIME - $(date +%s)))
-exec {python} -m muster.worker
+exec {command}
 """
 
 
 def slurm(*options: str, python: str | None = None, idle: float = IDLE_SECONDS) -> Launcher:
-    """Starts each worker as a job, in the driver's current folder.
+    """Starts each worker as a job, which makes each call in the folder that the driver was in.
 
     Args:
         options: For `sbatch`, such as `"--partition=short", "--time=30", "--mem=2G"`.
@@ -77,14 +76,16 @@ class _Slurm(Launcher):
         self._options = options
         self._python = python
         self._idle = idle
+        self.shares_folder = not any(option.startswith(("--chdir", "-D")) for option in options)
 
     def start(self, event: Event, request: str, count: int) -> None:
-        variables = variables_of({"idle": str(self._idle), **with_ticket(event, request, _INDEX)})
+        follows = "folder " * self.shares_folder + "path" * (self._python is None)
+        variables = variables_of({"idle": str(self._idle), "follows": follows, **with_ticket(event, request, _INDEX)})
         if self._python is None:
-            variables["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, sys.path))
+            variables.update(present_path())
         script = _SCRIPT.format(
             exports="\n".join(f"export {name}={_word(name, value)}" for name, value in variables.items()),
-            python=shlex.quote(self._python or sys.executable),
+            command=shlex.join([self._python, "-m", "muster.worker"] if self._python else worker_command()),
         )
         defaults = f"--output={_OUTPUT}", "--open-mode=append", "--no-requeue"
         own = f"--job-name={fleet_of(request)}", f"--comment={request}", f"--array=0-{count - 1}"

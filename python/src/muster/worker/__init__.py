@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import math
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, cast
 
 from .._client import Client
+from .._engine.settings import numpy_finder
 from .._errors import MusterError
 from .._fleet.places import Place
 from .._run.board import GONE, Board, patiently
+from .._run.clients import LentClient, RunClient
 from .._run.serving import Worker, current_worker
 from .._run.stranding import SECONDS_WITHOUT_CLUSTER, closed_if_stranded
 
@@ -31,7 +33,7 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
     if hasattr(context, "get_remaining_time_in_millis"):
         seconds = min(seconds, context.get_remaining_time_in_millis() / 1000)
     settings = {"nodes": event.get("nodes", "any"), "token": event.get("token"), "tls": event.get("tls_ca") or None}
-    with Client(event.get("cluster") or None, namespace=event["namespace"], **settings) as own:
+    with RunClient(event.get("cluster") or None, namespace=event["namespace"], **settings) as own:
         if event.get("known_nodes") and settings["nodes"] != "only-given":
             own._session.driver().engine.home.learned.nodes = tuple(event["known_nodes"].split(","))
         board = Board(own)
@@ -56,10 +58,14 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
 
 
 def client() -> Client:
-    """For a function that a worker is running: a client in its run's namespace, which it must not close."""
+    """For a function that a worker is running: a client in its run's namespace, which closing leaves open."""
     worker = current_worker()
     worker.has_lent_client = True
-    return worker.board.client
+    attempts, own = worker.attempts, cast("RunClient", worker.board.client)
+    engine = own._session.driver().engine
+    if (finder := numpy_finder(attempts.vectors)) is not engine.settings.numpy:
+        engine.settings = engine.settings._replace(numpy=finder)
+    return own.working_for(attempts.driver, attempts.reuse, LentClient)
 
 
 def seconds_left() -> float:

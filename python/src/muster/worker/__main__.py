@@ -8,13 +8,13 @@ import os
 import select
 import signal
 import socket
-import subprocess
 import sys
 import threading
 import time
 from contextlib import suppress
 
 from .._errors import MusterError, Status
+from .._fleet import present_path, take_event, worker_command
 from .._fleet.local import CANNOT_JOIN, SECONDS_TO_UNWIND
 from .._run.code import current_folders
 from .._run.serving import busy
@@ -91,15 +91,14 @@ def _leave_on_sigterm() -> None:
     threading.Thread(target=end_soon, name="muster-sigterm", daemon=True).start()
 
 
-def _start_again(options: dict[str, float], folders: list[bytes], environment: dict[str, str]) -> None:
+def _start_again(options: dict[str, float], folder: bytes, environment: dict[str, str]) -> None:
     """Only a new interpreter is sure to have nothing left of a module's other version."""
-    flags = subprocess._args_from_interpreter_flags()  # type: ignore[attr-defined]  # As multiprocessing does.
     arguments = [f"--{name}={value}" for name, value in options.items()]
     for stream in sys.stdout, sys.stderr:
         stream.flush()
-    if folders:
-        os.chdir(folders[0])
-    os.execve(sys.executable, [sys.executable, *flags, "-m", "muster.worker", *arguments], environment)
+    with suppress(OSError):
+        os.chdir(folder)
+    os.execve(sys.executable, [*worker_command(), *arguments], environment)
 
 
 def _main() -> None:
@@ -115,10 +114,8 @@ def _main() -> None:
     if "parent" in options:
         _end_with_parent(options["parent"])
         options.setdefault("idle", math.inf)
-    given = {key[len("MUSTER_") :].lower(): value for key, value in os.environ.items() if key.startswith("MUSTER_")}
-    for own in "MUSTER_STANDS_IN_FOR", "MUSTER_FOLLOWS_FOLDERS":  # A call may open a run with workers of its own.
-        os.environ.pop(own, None)
-    began, folders, environment = time.monotonic(), current_folders(), dict(os.environ)
+    began, folder, environment = time.monotonic(), current_folders()[0], {**os.environ, **present_path()}
+    given = take_event()
     try:
         _leave_on_sigterm()
         ending = handler({**given, **options, "restarts_itself": True})
@@ -134,7 +131,7 @@ def _main() -> None:
         os._exit(0)  # A thread that a call has left must not keep the worker from being replaced.
     if ending.get("outdated"):
         seconds = options.get("seconds", float(given.get("seconds", math.inf))) - (time.monotonic() - began)
-        _start_again({**options, "seconds": seconds}, folders, environment)
+        _start_again({**options, "seconds": seconds}, folder, environment)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,29 @@
+# What a call sees of its driver
+
+## The problem
+
+An independent test ran ordinary programs under `run.executor` and under `ProcessPoolExecutor`. Eight gave other answers, with no error. A pool's workers get the driver's state by forking, or by running its script again. A run's workers do neither.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fork the workers | Not built. The driver has threads, and launched workers cannot fork from it. |
+| Run the script in each worker, as `spawn` does | Not built. Every script would need a guard, and a notebook has no script. |
+| Send all the variables of the program's modules | Not built. A module that loads lazily would get its flag without its connection, and each worker the driver's host name. |
+| Refuse a call if any such variable has changed | Not built. Every cache and counter would stop a program that works. |
+| **Send what can be told to be the driver's choice** | Built. |
+
+## What travels, and how
+
+- The folder, path, command line and kind of arrays are in the setting, which many calls share.
+- Changes to the environment may be secrets, and settings are stored in the cluster. So the driver appends them to an unnamed file that its local workers inherit, and the setting has only their place.
+- The command line is not in a call's digest, or a restart with `--resume` would reuse nothing. The worker's `sys.argv` notes whether anything has read past the program's name, and only then does an outcome depend on it.
+- Assignments to modules' variables travel in each call, since a loop may change them for each. As each of the program's own modules has been imported, its variables are noted, and whatever differs later has been assigned.
+  An object in the importing frame's variables tells when that frame ends, without a wrapper that would shift warnings. A worker imports each module with the values that the driver's import of it saw, so `from config import RATE` gives the same in both.
+- A variable stays behind if the code suggests that each process builds it for itself: a function that is more than a setter assigns it with `global`, a function tests it and then assigns it, or it is assigned beside a value that cannot travel.
+
+## What still stays behind
+
+A change inside a module's dict or object cannot be told from the filling of a cache, and to see it at all would take a deep copy of every module's data at its import, in every program that imports `muster`.
+Replaced functions and libraries' options are not looked at either. The manual lists what a call sees, and `test_a_change_inside_a_modules_dict_reaches_calls` is expected to fail.

@@ -1,0 +1,156 @@
+"""Gives a worker's calls the folder, path, command line and variables that their driver had."""
+
+from __future__ import annotations
+
+import os
+import pickle
+import sys
+import tempfile
+import threading
+from collections.abc import Iterator, Mapping
+from typing import Any, Optional
+
+from .assignments import Assigner
+from .code import current_folders
+from .messages import Setting
+
+#: By name, a variable's value, or None for one that is not set.
+Variables = dict[str, Optional[str]]
+
+
+class VariablesFile:
+    """The driver's changes to its environment. They may be secrets, so only its local workers get them, in a file."""
+
+    def __init__(self) -> None:
+        self._file = tempfile.TemporaryFile()  # noqa: SIM115
+        self._first = dict(os.environ)
+        self._latest = dict(_encoded_variables()), (0, 0)
+        self._lock = threading.Lock()
+
+    def fileno(self) -> int:
+        return self._file.fileno()
+
+    def look(self) -> tuple[int, int]:
+        """The length and the start of the present changes in the file."""
+        if self._latest[0] != _encoded_variables():
+            with self._lock:
+                encoded, now = dict(_encoded_variables()), dict(os.environ)
+                packed = pickle.dumps({name: now.get(name) for name, _ in now.items() ^ self._first.items()})
+                start = self._file.seek(0, os.SEEK_END)
+                self._file.write(packed)
+                self._file.flush()
+                self._latest = encoded, (len(packed), start)
+        return self._latest[1]
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def _encoded_variables() -> dict[bytes, bytes]:
+    """Decoding them would take longer than an empty call."""
+    return os.environ._data  # type: ignore[attr-defined, no-any-return]
+
+
+class _CommandLine(list[str]):
+    """Notes whether anything has looked past the program's name, since results may then depend on the rest."""
+
+    was_read = False
+
+    def __getitem__(self, index: Any) -> Any:
+        self.was_read |= index != 0
+        return super().__getitem__(index)
+
+    def __iter__(self) -> Iterator[str]:
+        self.was_read = True
+        return super().__iter__()
+
+    def __len__(self) -> int:
+        self.was_read = True
+        return super().__len__()
+
+    def __contains__(self, argument: object) -> bool:
+        self.was_read = True
+        return super().__contains__(argument)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, ([*self],)
+
+    def copy(self) -> list[str]:
+        return [*self]
+
+
+class Surroundings:
+    """One worker's. Its event's `follows` names what the worker shares with its driver: `folder`, `path` or both."""
+
+    def __init__(self, event: Mapping[str, Any]) -> None:
+        self._follows = event.get("follows", "").split()
+        self._variables_file = int(event.get("variables_file", -1))
+        #: Workers on other threads share their process with a program of the user's.
+        self._owns_process = threading.current_thread() is threading.main_thread()
+        self._setting: Setting | None = None
+        self._path = current_folders()[1:]
+        #: The device and the inode of the folder that it entered last, unless that was gone.
+        self._entered: tuple[int, int] | None = None
+        self._own_variables: Variables = {}
+        self._own_command_line = sys.argv
+        self._command_line = _CommandLine()
+        self._assigner = Assigner()
+
+    def enter(self, setting: Setting) -> None:
+        """An earlier call may have moved to another folder."""
+        earlier, self._setting = self._setting, setting
+        if "folder" in self._follows and (setting is not earlier or self._entered != _present_folder()):
+            self._enter_folder(setting.folders[0])
+        if setting is earlier or not self._owns_process:
+            return
+        if "path" in self._follows:
+            self._use_path(setting.folders[1:])
+        length, start = setting.variables if self._variables_file >= 0 else (0, 0)
+        changed = pickle.loads(os.pread(self._variables_file, length, start)) if length else {}
+        self._set_variables({**setting.client_variables, **changed})
+        list.__setitem__(self._command_line, slice(None), setting.command_line)
+        sys.argv = self._command_line
+
+    def assign(self, assignments: bytes) -> None:
+        if self._owns_process:
+            self._assigner.begin(assignments)
+
+    def leave(self) -> None:
+        self.assign(b"")
+        if self._owns_process:
+            self._set_variables({})
+            sys.argv = self._own_command_line
+
+    def has_read_command_line(self) -> bool:
+        """A module may keep what it has read, so this holds for all later calls."""
+        return self._command_line.was_read
+
+    def _enter_folder(self, folder: bytes) -> None:
+        try:
+            if current_folders()[0] != folder or not folder:  # One may be in a folder without the right to enter it.
+                os.chdir(folder)
+            self._entered = _present_folder()
+        except OSError:
+            # In any folder but a deleted one, relative paths would lead to the wrong files.
+            with tempfile.TemporaryDirectory() as stand_in:
+                os.chdir(stand_in)
+            self._entered = None
+
+    def _use_path(self, path: list[bytes]) -> None:
+        drivers = [os.fsdecode(each) for each in (*self._path, *path)]
+        added_by_calls = [each for each in sys.path if each not in drivers and isinstance(each, str)]
+        sys.path[:], self._path = [*map(os.fsdecode, path), *added_by_calls], path
+
+    def _set_variables(self, variables: Variables) -> None:
+        own = {**{name: os.environ.get(name) for name in variables}, **self._own_variables}
+        for name, value in {**own, **variables}.items():
+            os.environ.pop(name, None) if value is None else os.environ.update({name: value})
+        self._own_variables = {name: own[name] for name in variables}
+
+
+def _present_folder() -> tuple[int, int]:
+    try:
+        found = os.stat(".")
+    except OSError:
+        return 0, 0
+    return found.st_dev, found.st_ino

@@ -1,0 +1,67 @@
+"""Whether a module's folder was replaced by an older one before `import muster`, which leaves no time on its file."""
+
+from __future__ import annotations
+
+import ast
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from pathlib import Path
+from types import CodeType, FunctionType
+from typing import Any
+
+from .._module_variables import first_values
+
+
+def may_be_swapped(spec: ModuleSpec, since: float) -> bool:
+    """A rename changes the folder's inode and its parent's entries, but so does making a file in each.
+
+    Only the latter changes the folder's own entries. If both may have happened, the module is compared with its file.
+    """
+    path = Path(str(spec.origin))
+    folders = [(each.stat(), each.parent.stat()) for each in {*path.parents, *path.resolve().parents}]
+    changed = [own for own, parents in folders if min(own.st_ctime, parents.st_mtime) > since]
+    if any(own.st_ctime_ns != own.st_mtime_ns for own in changed):
+        return True
+    return bool(changed) and type(spec.loader) is SourceFileLoader and not _is_like_file(path, spec)
+
+
+def _is_like_file(path: Path, spec: ModuleSpec) -> bool:
+    variables, first = first_values.get(spec.name, ({}, {}))
+    try:
+        tree = ast.parse(path.read_bytes())
+        in_file = set(codes_in(compile(tree, path, "exec", dont_inherit=True)))
+    except (SyntaxError, ValueError):
+        return False
+    loaded = [each for each in functions_among(variables.values(), spec.name) if each.co_filename == spec.origin]
+    kept = {name: value for name, (_, value) in first.items() if value is not ...}
+    return in_file.issuperset(loaded) and all(kept.get(name, value) == value for name, value in _constants(tree))
+
+
+def codes_in(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from codes_in(inner)
+
+
+def functions_among(values: Iterable[Any], module: str, outer: tuple[type, ...] = ()) -> Iterator[CodeType]:
+    for value in list(values):
+        kind = type(value)
+        if kind is FunctionType:
+            yield value.__code__
+            yield from functions_among([vars(value).get("__wrapped__")], module)
+        elif kind in (staticmethod, classmethod, property):
+            yield from functions_among([value.fget if kind is property else value.__func__], module)
+        elif issubclass(kind, type) and vars(value).get("__module__") == module and value not in outer:
+            yield from functions_among(vars(value).values(), module, (*outer, value))
+
+
+def _constants(tree: ast.Module) -> Iterator[tuple[str, object]]:
+    """The names that the file binds just once, to a number or a text."""
+    bindings = Counter(each.id for each in ast.walk(tree) if isinstance(each, ast.Name) and type(each.ctx) is ast.Store)
+    for each in tree.body:
+        if isinstance(each, (ast.Assign, ast.AnnAssign)) and isinstance(each.value, ast.Constant):
+            for target in each.targets if isinstance(each, ast.Assign) else [each.target]:
+                if isinstance(target, ast.Name) and bindings[target.id] == 1:
+                    yield target.id, each.value.value

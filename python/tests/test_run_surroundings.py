@@ -1,0 +1,203 @@
+"""A call runs with what its driver had, and a driver gets nothing that was another's."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+import cloudpickle
+import joblib
+import like_a_pool
+import numpy
+import pytest
+from conftest import fails_with, output_of, python
+
+import muster
+import muster.worker
+from muster._fleet import variables_of
+
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+
+
+@pytest.fixture
+def name(run):
+    return uuid.uuid4().hex
+
+
+def as_process(event):
+    path = {"PYTHONPATH": str(Path(muster.__file__).parents[1])}
+    return subprocess.Popen([sys.executable, "-m", "muster.worker"], env={**os.environ, **path, **variables_of(event)})
+
+
+@contextlib.contextmanager
+def failing(name, workers=1, **settings):
+    with contextlib.suppress(ConnectionAbortedError), muster.Run(name, workers, **settings) as night:
+        yield night
+        raise ConnectionAbortedError
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_drawn_program_prints_what_it_prints_with_a_process_pool(name, tmp_path, seed):
+    for path, text in {**like_a_pool.FILES, "driver.py": like_a_pool.program(seed)}.items():
+        (tmp_path / path).parent.mkdir(exist_ok=True)
+        (tmp_path / path).write_text(text)
+    flags = ["-u", "-B", "-W", "ignore", *["-O"] * (seed % 2)]
+    pools, runs = (
+        output_of(python(*flags, tmp_path / "driver.py", kind, name + kind, "--day", "monday")).splitlines()
+        for kind in ("pool", "run")
+    )
+    assert runs == pools
+    assert runs[-1] == "last"
+
+
+def test_a_worker_that_starts_while_its_driver_is_elsewhere_follows_it_back(name, tmp_path, monkeypatch):
+    (tmp_path / "other").mkdir()
+    monkeypatch.chdir(tmp_path)
+    with muster.Run(name, 1) as night:
+        os.chdir("other")
+        os.kill(night.executor.submit(os.getpid).result(), 9)
+        assert night.executor.submit(os.getcwd).result() == str(tmp_path / "other")
+        os.chdir(tmp_path)
+        assert night.executor.submit(os.getcwd).result() == str(tmp_path)
+
+
+def test_a_driver_in_a_deleted_folder_reads_no_other_folders_files(name, tmp_path, monkeypatch):
+    (tmp_path / "gone").mkdir()
+    (tmp_path / "rows").touch()
+    monkeypatch.chdir(tmp_path)
+    with muster.Run(name, 1) as night:
+        assert night.executor.submit(os.path.exists, "rows").result()
+        os.chdir("gone")
+        (tmp_path / "gone").rmdir()
+        is_found = night.executor.submit(os.path.exists, "rows").result()
+        os.chdir(tmp_path)
+    assert not is_found
+
+
+def test_a_variable_reaches_local_workers_but_not_the_cluster(name, monkeypatch):
+    with muster.Run(name, 1) as night:
+        monkeypatch.setenv("PASSWORD", "swordfish")
+        assert night.executor.submit(os.getenv, "PASSWORD").result() == "swordfish"
+        assert b"swordfish" not in b"".join(night._board.codes(night._driver).all().values())
+
+
+def test_a_launched_workers_call_sees_no_event_and_can_open_a_run(name):
+    def inner():
+        left = [key for key in ("MUSTER_TICKET", "MUSTER_NAMESPACE", "MUSTER_DRIVER") if key in os.environ]
+        with muster.Run(f"{name}-inner", 1) as night:
+            return left, night.executor.submit(pow, 2, 10).result(60)
+
+    with muster.Run(name, 1, launch=as_process) as night:
+        assert night.executor.submit(inner).result() == ([], 1024)
+
+
+@pytest.mark.parametrize(("vectors", "kind"), [("auto", "ndarray"), ("numpy", "ndarray"), ("array", "array")])
+def test_a_calls_client_has_its_runs_arrays_and_stays_open(name, vectors, kind):
+    def read():
+        with muster.worker.client() as client:
+            return type(client.value("votes").get()).__name__, client.counter("made").add()
+
+    with muster.Run(name, 1, vectors=vectors) as night:
+        night.client.value("votes").set(numpy.array([1, 2]))
+        assert [night.executor.submit(read).result() for _ in range(2)] == [(kind, 1), (kind, 2)]
+
+
+FORKS = """
+import os, sys, joblib, muster
+with muster.Run(sys.argv[1], 1) as run, joblib.parallel_config(backend="muster"):
+    waiting = run.executor.submit(lambda: __import__("muster.worker").worker.client().value("go").wait())
+    if not os.fork():
+        parallel = lambda: joblib.Parallel()([joblib.delayed(str)("child's")])
+        for use in lambda: run.executor.submit(str, 1), parallel, lambda: run.share(1), waiting.cancel, run.cancel:
+            try:
+                use()
+            except RuntimeError as error:
+                print("only the process that opened" in str(error), flush=True)
+        run.executor.shutdown()
+        os._exit(0)
+    os.wait()
+    run.client.value("go").set(1)
+    print(run.executor.submit(str, "parent's").result(60))
+"""
+
+
+def test_a_forked_child_cannot_use_its_parents_run(name):
+    assert output_of(python("-W", "ignore", "-c", FORKS, name)).split() == ["True"] * 5 + ["parent's"]
+
+
+def test_joblib_submits_no_more_calls_at_once_than_n_jobs(name, monkeypatch):
+    unfinished = []
+    with muster.Run(name, 3) as night, joblib.parallel_config(backend="muster"):
+        futures, submit = [], night.executor._submit
+
+        def counting(*arguments):
+            futures.append(submit(*arguments))
+            unfinished.append(sum(not future.done() for future in futures))
+            return futures[-1]
+
+        monkeypatch.setattr(night.executor, "_submit", counting)
+        assert joblib.Parallel(2, batch_size=1)(joblib.delayed(abs)(-n) for n in range(20)) == list(range(20))
+    assert max(unfinished) <= 2
+
+
+REUSES = """
+import sys, muster, muster.worker
+def call(reads):
+    return muster.worker.client().counter("made").add(), reads and sys.argv[-1]
+with muster.Run(sys.argv[1], 1, reuse=True) as run:
+    print(*run.executor.submit(call, False).result(), *run.executor.submit(call, True).result(), flush=True)
+    run._leave()
+"""
+
+
+def test_a_result_that_may_depend_on_the_command_line_is_reused_only_with_the_same(name):
+    printed = [output_of(python("-c", REUSES, name, day)).strip() for day in ("monday", "monday", "tuesday")]
+    assert printed == ["1 False 2 monday", "1 False 2 monday", "1 False 3 tuesday"]
+
+
+def add_up(client, how, amount, **terms):
+    client = client or muster.worker.client()
+    tasks = client.team("totals", 4, **terms).level(0) if how == "team" else client.tasks("totals", 4, **terms)
+    tasks.wait() if how == "wait" and amount > 1 else tasks.run(lambda task: task.counter("total").add(amount))
+    return client.counter("total").get()
+
+
+@pytest.mark.parametrize("how", ["loop", "wait", "team"])
+@pytest.mark.parametrize("opening", [failing, muster.Run])
+def test_a_later_driver_is_refused_the_tasks_that_an_earlier_one_did(name, how, opening):
+    with opening(name, 1) as night:
+        assert night.executor.submit(add_up, None, how, 1).result() == add_up(night.client, how, 1) == 4
+    with failing(name) as night:
+        for client in None, night.client:
+            assert "reuse=True" in str(night.executor.submit(add_up, client, how, 100).exception())
+        with fails_with(muster.DidNotHappenError, muster.Status.FAILED):
+            add_up(night.client.with_deadline(60), how, 100)
+    with muster.Run(name, 0, reuse=True) as night:
+        assert add_up(night.client, how, 1) == 4
+
+
+def test_a_later_driver_may_use_a_set_that_has_a_job_or_no_task_done(name):
+    for _ in range(2):
+        with failing(name, 0) as night:
+            assert add_up(night.client, "loop", 1, job="ones") == 4
+    with failing(name, 0) as night:
+        assert not night.client.tasks("others", 4).wait(limit=0)
+    with failing(name, 0) as night:
+        for _ in range(2):
+            night.client.tasks("others", 4).run(lambda task: task.counter("others done").add())
+        assert night.client.counter("others done").get() == 4
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a change inside a module's dict from the filling of a cache")
+def test_a_change_inside_a_modules_dict_reaches_calls(name, tmp_path, monkeypatch):
+    (tmp_path / "options.py").write_text("RATES = {'oak': 1}")
+    monkeypatch.chdir(tmp_path)
+    driver = f"""
+import muster, options
+options.RATES["oak"] = 2
+with muster.Run({name!r}, 1) as run:
+    print(run.executor.submit(lambda: options.RATES["oak"]).result())
+"""
+    assert output_of(python("-B", "-c", driver)) == "2\n"
