@@ -113,6 +113,21 @@ def test_a_table_that_no_worker_holds_gives_the_same_trees(request, table, is_we
     assert nodes_of(forest.fit(*data)) == expected
 
 
+@pytest.mark.xfail(strict=True, reason="no feature shows the band by itself, so it gets no edges")
+@pytest.mark.usefixtures("never_small")
+def test_a_narrow_band_that_only_turns_another_features_effect_round_is_learnt():
+    X = numpy.random.default_rng(0).random((105_000, 4), "f4")
+    X[100_000:, 0] = 0.369 + 0.002 * X[100_000:, 0]
+    y = (abs(X[:, 0] - 0.37) < 0.001) ^ (X[:, 1] > 0.5)
+    theirs, ours = (
+        model.set_params(max_features=None, random_state=0)
+        .fit(X[:100_000], y[:100_000])
+        .score(X[100_000:], y[100_000:])
+        for model in (ensemble.RandomForestClassifier(3), RandomForestClassifier(3, growth="levels"))
+    )
+    assert ours > theirs - 0.03
+
+
 def survey_of(X, y, weights=None, cuts=()):
     rows = Rows(numpy.asarray(X, numpy.float32).reshape(len(y), -1), y, weights)
     parts = numpy.split(numpy.arange(len(y)), cuts)[::-1]

@@ -51,7 +51,8 @@ def further_keys(effects: Effects, most: int) -> Iterator[Array]:
 
 
 def numbered(keys: Array) -> Array:
-    return numpy.unique(keys, return_inverse=True)[1].reshape(keys.shape)
+    numbers: Array = numpy.unique(keys).searchsorted(keys)
+    return numbers
 
 
 def _along(effects: Effects, direction: Array) -> Array:

@@ -63,17 +63,17 @@ def balance(features: Array) -> Array:
 def is_rough(channels: Array, amounts: Array, width: int) -> bool:
     """Whether the target jumps between neighbouring stretches of a feature, as on a fine map or at a narrow band.
 
-    The rows are in the feature's order. Each has amounts for its channel and perhaps the next, of `width` in all.
+    The rows are in the feature's order. Each has one amount for its channel, of `width` in all, or else one for each.
     """
     size = max(_FEWEST_ROWS_OF_A_STRETCH, len(channels) // _MOST_STRETCHES)
     count = len(channels) // size
-    amounts = amounts[: count * size].T.astype(float)
-    if len(amounts) > 1:  # A band may only spread a regression's targets, if another feature gives the sign.
-        amounts, width = numpy.stack([*amounts, abs(amounts[0])]), width + 1
-    cells = numpy.arange(count).repeat(size) * width + channels[: count * size]
-    totals = numpy.zeros((2, count * width))
-    for part, own in enumerate(amounts):
-        totals += [numpy.bincount(cells + part, terms, count * width) for terms in (own, own**2)]
+    if amounts.shape[1] == 1:  # A channel's rows all have the same amount.
+        cells = numpy.arange(0, count * width, width).repeat(size) + channels[: count * size].astype(int)
+        totals = numpy.tile(numpy.bincount(cells, minlength=count * width), (2, 1))
+    else:  # A band may only spread a regression's targets, if another feature gives the sign.
+        parts = amounts[: count * size].T.astype(float, order="C")
+        parts = numpy.stack([*parts, abs(parts[0])]).reshape(width := width + 1, count, size)
+        totals = numpy.stack([own.sum(axis=2).T.ravel() for own in (parts, parts**2)])
     for joined in _STRETCHES_JOINED:
         if count // joined < _FEWEST_STRETCHES:
             break

@@ -195,7 +195,7 @@ class _Chooser:
     def is_rough(self) -> bool:
         loops, rows = self._loops, self._own.rows[: self._own.starts[self.distinct]]
         trials = rows if rows[:, loops.IS_TRIAL].all() else rows[rows[:, loops.IS_TRIAL] > 0]
-        return is_rough(trials[:, loops.CHANNEL].astype(int), trials[:, loops.AMOUNTS :], self._targets.count)
+        return is_rough(trials[:, loops.CHANNEL], trials[:, loops.AMOUNTS :], self._targets.count)
 
     def finer_cuts_needed(self, may_hide: float) -> int:
         """How many more it takes to show what the usual ones hide of the target, as far as the sample can tell."""
