@@ -29,7 +29,6 @@ OPEN = {
     "values_exports": "rows that were nearly all copied, but unevenly, pass for separate observations",
     "menu": "separate observations that are equal in every column pass for copies",
     "ratings": "trees with no limit learn noise from steady ranks, which an encoder's folds blur",
-    "copies_with_row_numbers": "copies that differ in one feature are not noticed",
     "ids_oversampled_to_a_balance": "a row's copies vote on it out of bag",
 }
 

@@ -162,6 +162,27 @@ def test_copied_rows_do_not_give_their_labels_away(tmp_path, copied, values):
         assert answers(model.fit(tmp_path, "y"), new) == expected
 
 
+@pytest.mark.parametrize(
+    "sampled", [1 << 14, pytest.param(100, marks=pytest.mark.xfail(strict=True, reason="too few copies are sampled"))]
+)
+def test_copies_that_differ_in_a_row_number_are_noticed_however_the_table_is_cut(tmp_path, monkeypatch, sampled):
+    """The small sample stands for a table of a million rows."""
+    monkeypatch.setattr(glimpse, "_SAMPLED", sampled)
+    random = numpy.random.default_rng(0)
+    table = pandas.DataFrame(random.normal(size=(8000, 2)), columns=["x", "z"]).assign(id=list(map(str, range(8000))))
+    table["y"] = table.x + random.normal(size=8000) > 1.5
+    old, new = table[:4000], table[4000:].assign(stamp=random.random(4000))
+    old = pandas.concat([old, *[old[old.y]] * 5]).assign(stamp=lambda own: random.random(len(own)))
+    model = RandomForestClassifier(10, max_depth=5, max_features=None, random_state=0)
+    with warning_of_ids("id"):
+        expected = answers(model.fit(old, old.y, exclude=["y"]), new)
+    assert roc_auc_score(new.y, numpy.array(expected)[:, 1]) > 0.8
+    for number, rows in enumerate(even_slices(len(old), 5)):
+        old[rows].to_parquet(tmp_path / str(number), index=False)
+    with warning_of_ids("id"):
+        assert answers(model.fit(tmp_path, "y"), new) == expected
+
+
 def coarse_table(values):
     """Small whole numbers and a category: the rows to train on, and as many new ones."""
     random = numpy.random.default_rng(0)
