@@ -51,14 +51,17 @@ def undisturbed(client, params, ranks=3, name="undisturbed"):
     return {digest(booster) for booster in boosters}
 
 
-def test_the_model_is_that_of_lightgbms_own_sockets(client):
+def test_the_model_is_that_of_lightgbms_own_sockets_with_the_bins_of_all_rows(client):
     """With two ranks, the sockets' sums are rounded once too."""
     first = free_ports(2)
     params = {**BINARY, "num_leaves": 8, "num_threads": 1, "verbosity": -1, "tree_learner": "data"}
     params.update(deterministic=True, force_col_wise=True, machines=f"127.0.0.1:{first},127.0.0.1:{first + 1}")
+    whole = numpy.concatenate([shard(rank, params).data for rank in range(2)])
 
     def over_sockets(rank):
-        booster = lightgbm.train({**params, "local_listen_port": first + rank}, shard(rank, params), 20)
+        rows = shard(rank, params)
+        rows.reference = lightgbm.Dataset(whole, categorical_feature=[7], params={"verbosity": -1}).construct()
+        booster = lightgbm.train({**params, "local_listen_port": first + rank}, rows, 20)
         booster.free_network()
         return digest(booster)
 
@@ -107,8 +110,9 @@ def test_a_finished_training_keeps_no_histograms_and_a_rerun_still_gets_its_mode
     model = ends([start(run, "model", rank, 3, BINARY) for rank in range(3)])
     with fails_with(DidNotHappenError, Status.FAILED):
         client.allreduce("model", 3).total(client.allreduce("model", 3).status()["round"] - 1)
-    kept = sum(map(len, client.map("model/checkpoints").all().values()))
-    assert kept < 250 * 20 * 8  # For each leaf, with the bins.
+    kept = {key: len(value) for key, value in client.map("model/checkpoints").all().items()}
+    assert kept.pop("0") < 9 * 3 * 600 * 8  # For each cell of the bins' sample.
+    assert sum(kept.values()) < 150 * 20 * 8  # For each leaf.
     reruns = [start(run, "model", 1, 3, BINARY), start(run, "model", 1, 3, BINARY, rows_of=9)]
     assert ends(reruns[:1]) == model
     assert "not repeating an earlier run" in output_of(reruns[1])

@@ -71,7 +71,7 @@ class Network:
     def before_iteration(self) -> None:
         self.require_sound()
         self._is_iterating = True
-        self._rounds.between_iterations()
+        self._rounds.between_steps()
 
     def _reduce_scatter(
         self, source: int, size: int, width: int, starts: Any, lengths: Any, _: int, target: int, __: int, reducer: Any

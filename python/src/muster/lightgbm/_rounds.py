@@ -6,6 +6,7 @@ a finished tree, just what was gathered. Rank 0 stores that at checkpoints, and 
 
 from __future__ import annotations
 
+import io
 import struct
 import zlib
 from typing import Any, Callable
@@ -19,8 +20,11 @@ from .._errors import DidNotHappenError, Status
 #: A checkpoint comes before the first iteration by which either has been reached.
 _CHECKPOINT_BYTES = 32 << 20
 _CHECKPOINT_ROUNDS = 1024
+#: From all the ranks, in one round of a large gathering.
+_GATHERED_BYTES = 4 << 20
 #: In a checkpoint, before each gathered value: its round and its length.
 _ENTRY = struct.Struct("<qi")
+_LENGTH = struct.Struct("<q")
 _CHECKSUM = struct.Struct("<I")
 
 
@@ -75,8 +79,20 @@ class Rounds:
             raise self.not_repeated()
         return self._replayed[number]
 
-    def between_iterations(self) -> None:
-        if self._bytes >= _CHECKPOINT_BYTES or self._round - self._first_round >= _CHECKPOINT_ROUNDS:
+    def gather_large(self, own: bytes) -> list[bytes]:
+        """Returns each rank's bytes, which may pass the limit of a value or of a checkpoint."""
+        lengths = [length for (length,) in _LENGTH.iter_unpack(self.gather(_LENGTH.pack(len(own))))]
+        found, step = [bytearray() for _ in lengths], max(1, _GATHERED_BYTES // self.ranks)
+        for start in range(0, max(lengths), step):
+            gathered = io.BytesIO(self.gather(own[start : start + step]))
+            for each, length in zip(found, lengths):
+                each.extend(gathered.read(min(step, length - len(each))))
+            self._bytes += gathered.tell()
+            self.between_steps()
+        return list(map(bytes, found))
+
+    def between_steps(self, is_due: bool = False) -> None:
+        if is_due or self._bytes >= _CHECKPOINT_BYTES or self._round - self._first_round >= _CHECKPOINT_ROUNDS:
             was_replayed = self._replayed is not None
             self.checkpoint()
             if was_replayed:
@@ -96,7 +112,7 @@ class Rounds:
 
     def _begin_stretch(self) -> None:
         self._first_round = self._round
-        #: Of histograms alone. What ranks gather differs in size, and all must count alike.
+        #: Of histograms and large gatherings. A replay shortens others, and all ranks must count alike.
         self._bytes = 0
         self._entries: list[bytes] = []
         #: What was gathered up to the next checkpoint, if that has been stored already.

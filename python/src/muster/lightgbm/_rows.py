@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-import os
 import zlib
 from collections.abc import Iterator
 from typing import Any
 
 import lightgbm
 import numpy
+
+from ._samples import columns_of, is_file
 
 _FIELDS = ("data", "label", "weight", "group", "init_score", "position", "used_indices")
 _BLOCK_BYTES = 1 << 20
@@ -29,7 +30,7 @@ def _blocks(data: Any) -> Iterator[bytes]:
     """Covers each kind of data that a `Dataset` takes, without a copy of a whole table."""
     if data is None:
         return
-    if isinstance(data, (str, os.PathLike)):
+    if is_file(data):
         with open(data, "rb") as file:
             yield from iter(lambda: file.read(_BLOCK_BYTES), b"")
     elif hasattr(data, "tocsr"):
@@ -37,7 +38,7 @@ def _blocks(data: Any) -> Iterator[bytes]:
         for part in (sparse.indptr, sparse.indices, sparse.data):
             yield from _blocks(part)
     elif hasattr(data, "columns"):
-        for column in _columns(data):
+        for column in columns_of(data):
             yield from _blocks(numpy.asarray(column))
     elif isinstance(data, list) and data and isinstance(data[0], (numpy.ndarray, lightgbm.Sequence)):
         for part in data:
@@ -47,8 +48,3 @@ def _blocks(data: Any) -> Iterator[bytes]:
         for start in range(0, len(table), _BLOCK_ROWS):
             block = numpy.asarray(table[start : min(start + _BLOCK_ROWS, len(table))])
             yield block.astype(numpy.float64).tobytes() if block.dtype.kind in "biuf" else repr(block.tolist()).encode()
-
-
-def _columns(table: Any) -> Iterator[Any]:
-    """Arrow's tables list their columns, and data frames the names of them."""
-    return (column if hasattr(column, "chunks") else table[column] for column in table.columns)

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
+
+import lightgbm
 
 _ALIASES = {
     "tree": "tree_learner",
@@ -72,6 +74,33 @@ def verbosity(params: Mapping[str, Any]) -> bytes:
     return " ".join(f"{key}={params[key]}" for key in ("verbosity", "verbose") if key in params).encode()
 
 
+def value_of(params: Mapping[str, Any], name: str, default: Any) -> Any:
+    """Under any of its aliases."""
+    given = (params.get(key) for key in (name, *sorted(_aliases(name))))
+    return next((value for value in given if value is not None), default)
+
+
+def replaced(params: Mapping[str, Any], **values: object) -> dict[str, Any]:
+    aliases = {alias for name in values for alias in _aliases(name)}
+    return {**{key: value for key, value in params.items() if key not in aliases}, **values}
+
+
+def is_true(value: object) -> bool:
+    return _text(value) == "true"
+
+
+def most_bins(params: Mapping[str, Any]) -> int:
+    """Of any feature."""
+    return max(map(int, [value_of(params, "max_bin", 255), *_items(value_of(params, "max_bin_by_feature", ""))]))
+
+
+def categories(params: Mapping[str, Any], given: Any, names: Any) -> set[int]:
+    """The numbers of the features that a `Dataset`'s `categorical_feature` or else the parameters name."""
+    if not isinstance(given, list) or not given:
+        return {int(item) for item in _items(value_of(params, "categorical_feature", "")) if item.isdecimal()}
+    return {names.index(own) if isinstance(own, str) and own in names else own for own in given}
+
+
 def shared_part(params: Mapping[str, Any]) -> bytes:
     """One line that must be the same on every rank and in every run."""
     shared = {key: "a function" if callable(value) else value for key, value in params.items() if key not in _LOCAL}
@@ -84,6 +113,16 @@ def first_difference(ours: bytes, theirs: bytes) -> str | None:
         if repr(own.get(key)) != repr(other.get(key)):
             return f"{key} is {own.get(key)!r} here, but {other.get(key)!r}"
     return None
+
+
+def _aliases(name: str) -> set[str]:
+    return set(vars(lightgbm.basic)["_ConfigAliases"].get(name))
+
+
+def _items(value: Any) -> list[str]:
+    """Of a parameter that is a collection, one number, or a text with commas."""
+    items = value if isinstance(value, Iterable) and not isinstance(value, str) else str(value).split(",")
+    return [text for item in items if (text := str(item).strip())]
 
 
 def _text(value: object) -> str:

@@ -14,7 +14,7 @@ from typing import Any
 import lightgbm
 
 from .._client import Client
-from . import _model, _rows, _settings
+from . import _bins, _model, _rows, _settings
 from ._network import Network, require_known_layout
 from ._rounds import DivergedError, Rounds
 
@@ -57,11 +57,13 @@ def train(
     terms = {**(train_set.params or {}), **params, "num_boost_round": num_boost_round}
     terms["LightGBM's version"] = lightgbm.__version__
     terms["the number of features"] = getattr(train_set.data, "shape", (None,))[-1]
+    terms["the origin of the bins"] = _bins.origin_of(train_set)
     if train_set.categorical_feature != "auto":  # LightGBM moves it into the parameters only as it makes the bins.
         terms["the Dataset's categorical_feature"] = sorted(set(train_set.categorical_feature or ()), key=str)
     _agree(rounds, _settings.shared_part(terms))
     params = _as_in_first_run(rounds, params, train_set)
-    booster = _train_on_own_thread(rounds, params, train_set, num_boost_round, options)
+    with _bins.shared(rounds, params, train_set):
+        booster = _train_on_own_thread(rounds, params, train_set, num_boost_round, options)
     _model.agree_on(booster, rounds, bool(options.get("keep_training_booster")))
     rounds.checkpoint()
     return booster
@@ -76,8 +78,7 @@ def _check_arguments(client: Client, rank: int, ranks: int, train_set: lightgbm.
         raise ValueError(f"rank must be from 0 to ranks - 1, which is {ranks - 1}, not {rank}")
     if not isinstance(train_set, lightgbm.Dataset):
         raise TypeError(f"train_set must be a lightgbm.Dataset, not a {type(train_set).__name__}")
-    with suppress(lightgbm.basic.LightGBMError):
-        train_set.num_data()
+    if _bins.is_constructed(train_set):
         raise ValueError("train_set has been constructed, with bins that the other ranks do not share: make a new one")
 
 
