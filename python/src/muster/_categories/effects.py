@@ -83,7 +83,7 @@ class Effects:
         """By channel: about what share of its variance the values' shrunk means explain in new rows."""
         rows = self._rows.sum(axis=1)
         counts, values = numpy.unique(rows[1:].round(), return_counts=True)
-        sureness = (counts * values) @ (counts[:, None] / (counts[:, None] + self.shrinkages)) / rows.sum()
+        sureness = ((counts**2 * values)[:, None] / (counts[:, None] + self.shrinkages)).sum(axis=0) / rows.sum()
         shares: Array = sureness / (1 + self.shrinkages) * (self.means > 0) * self.folds_agree
         return shares
 

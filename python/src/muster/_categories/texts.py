@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import hashlib
 from collections.abc import Sequence
 from typing import Any, Callable, NamedTuple, TypeVar
 
@@ -48,11 +47,6 @@ class Texts(NamedTuple):
     @property
     def nbytes(self) -> int:
         return int(self.values.nbytes + self.which.nbytes)
-
-    def digest(self) -> bytes:
-        _, offsets, data = self.values.buffers()
-        ends = numpy.frombuffer(offsets, numpy.int64, len(self.values) + 1)
-        return b"".join(hashlib.sha256(part).digest()[:16] for part in (ends.data, data[: ends[-1]], self.which.data))
 
     def slots_in(self, vocabulary: Any) -> Array:
         """Each row's value's place, counted from 1. Slot 0 is the pool of all other values."""

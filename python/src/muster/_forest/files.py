@@ -2,13 +2,11 @@
 
 from __future__ import annotations
 
-import hashlib
 import math
 import os
 from collections.abc import Iterable, Iterator, Sequence
+from fractions import Fraction
 from typing import Any, Callable, NamedTuple, TypeVar
-
-import numpy
 
 from .._categories.texts import Texts
 from .._lake import Cells, Piece, Table
@@ -17,8 +15,10 @@ from .._lake.choice import log_features
 from .._lake.kinds import Evidence, evidence_in, refuse_misfits, warn_of_merged, with_categories
 from .._lake.labels import Labels, classes_of
 from .._run.threads import map_on_threads
-from .categories import Orders, Unranked
+from .categories import Orders, Unranked, hashes_of_texts
 from .compressed import Compressed
+from .exact import exact_sums
+from .fingerprint import Fingerprint, digest_of
 from .front import key_of
 from .rows import Array, Rows, joined
 from .shelf import Parcel
@@ -48,12 +48,15 @@ class Reading(NamedTuple):
         rows = Rows(cells.numbers(table.features, set(table.categories)), targets, cells.weights())
         return Reading(rows, labels, [Texts.of(*own) for own in texts])
 
-    def held_at(self, desk: Desk) -> bytes:
-        """Gives its digest, by which the desk holds it if there is room."""
-        contents = self.rows.digest(), repr(self.labels).encode(), *(own.digest() for own in self.texts)
-        digest = hashlib.sha256(b"".join(contents)).digest()[:16]
+    def held_at(self, desk: Desk, table: Table) -> tuple[bytes, Fingerprint]:
+        """Gives the digest by which the desk holds it if there is room."""
+        fingerprint = Fingerprint.of(self.rows, _hashes_of(table, self.rows, self.texts))
+        digest = digest_of(fingerprint, self.labels).encode()
         desk.hold(digest, self, sum(own.nbytes for own in (*self.rows, *self.texts) if own is not None))
-        return digest
+        return digest, fingerprint
+
+    def found(self, desk: Desk, table: Table, piece: Piece) -> Found:
+        return Found(piece, *self.held_at(desk, table), self.labels, Summary.of(self.rows))
 
 
 class Found(NamedTuple):
@@ -61,6 +64,7 @@ class Found(NamedTuple):
 
     piece: Piece
     digest: bytes
+    fingerprint: Fingerprint
     labels: Labels | None
     summary: Summary
 
@@ -165,13 +169,14 @@ class Census:
         found = [each for group in by_group for each in group]
         self.classes: Array | None = None
         numbers: list[Any] = [None] * len(found)
-        summaries = [each.summary for each in found]
+        summaries, fingerprints = [each.summary for each in found], [each.fingerprint for each in found]
         if table.has_classes:
             labels = [each.labels for each in found if each.labels is not None]
             self.classes, numbers = classes_of(labels, [str(each.piece) for each in found], table.label)
             summaries = list(map(Summary.renumbered, summaries, numbers))
-        self.summary = Summary.together(summaries).rounded()
-        self.digest = hashlib.sha256(b"".join(each.digest for each in found)).hexdigest()[:24]
+            fingerprints = list(map(Fingerprint.renumbered, fingerprints, numbers))
+        self.summary = Summary.together(summaries)
+        self.digest = Fingerprint.together(fingerprints).digest(self.summary.feature_count)
         #: Empty ones keep their places, so that each worker is asked for the bundles that it has read.
         self.bundles: list[FileBundle] = []
         first_row, numbering = 0, iter(numbers)
@@ -211,18 +216,20 @@ class Census:
             shelved = ShelvedOrders.of(orders, self._staff)
             self.bundles = [bundle._replace(orders=shelved) for bundle in self.bundles]
 
-    def class_totals(self) -> Array:
+    def class_totals(self) -> list[Fraction]:
         assert self.classes is not None
         if self.bundles[0].table.weight is None:
-            return numpy.array([self.summary.strata[number] for number in range(len(self.classes))], float)
-        return sum(self._over_bundles("totals", _class_totals, len(self.classes)), numpy.zeros(len(self.classes)))
+            return [Fraction(self.summary.strata[number]) for number in range(len(self.classes))]
+        by_bundle = filter(None, self._over_bundles("totals", _class_totals, len(self.classes)))
+        return [sum(totals, Fraction()) for totals in zip(*by_bundle)]
 
     def weigh(self, factors: Array) -> None:
         self.bundles = [bundle._replace(factors=factors) for bundle in self.bundles]
+        self.digest = digest_of(self.digest, factors.tolist())
         if self.bundles[0].table.weight is None:
-            self.summary = self.summary.weighed(factors).rounded()
+            self.summary = self.summary.weighed(factors)
         else:
-            self.summary = Summary.together(list(filter(None, self._over_bundles("weigh", _summary, None)))).rounded()
+            self.summary = Summary.together(list(filter(None, self._over_bundles("weigh", _summary, None))))
 
     def _over_bundles(self, name: str, body: Callable[[Desk, Any, FileBundle], Any], terms: object) -> Iterator[Any]:
         bundles = [bundle._replace(orders=None) for bundle in self.bundles]
@@ -230,9 +237,13 @@ class Census:
         return self._staff.results(Stage.over_bundles(name, body, terms, bundles, self._seats))
 
 
-def _class_totals(desk: Desk, classes: int, bundle: FileBundle) -> Array:
+def _class_totals(desk: Desk, classes: int, bundle: FileBundle) -> list[Fraction] | None:
     rows = bundle.rows(desk)
-    return numpy.zeros(classes) if rows is None else numpy.bincount(rows.targets, rows.weights, classes)
+    return rows and exact_sums(rows.weights_or_ones(), rows.targets, classes)
+
+
+def _hashes_of(table: Table, rows: Rows, texts: Sequence[Texts]) -> Array:
+    return hashes_of_texts(len(rows.targets), zip(map(table.features.index, table.categories), texts))
 
 
 def _summary(desk: Desk, _terms: None, bundle: FileBundle) -> Summary | None:
@@ -259,7 +270,7 @@ def _count(desk: Desk, table: Table, pieces: Sequence[Piece]) -> _Counted:
         texts = {name: cells.texts(name) for name in table.categories}
         try:
             reading = Reading.of(table, cells, texts.values())
-            found, failure = [Found(piece, reading.held_at(desk), reading.labels, Summary.of(reading.rows))], ""
+            found, failure = [reading.found(desk, table, piece)], ""
         except NoNumberError as error:
             found, failure = [], str(error)
             texts.update({name: cells.texts(name) for name in table.numeric if cells.is_undeclared(name)})
@@ -284,6 +295,6 @@ def _side_by_side(desk: Desk, pieces: Sequence[Piece], read: Callable[[Any], T],
 def _read_again(desk: Desk, table: Table, piece: Piece, digest: bytes) -> Reading:
     cells = _cells_of(desk, table, piece)
     reading = Reading.of(table, cells, map(cells.texts, table.categories)) if cells.row_count else None
-    if reading is None or reading.held_at(desk) != digest:
+    if reading is None or reading.held_at(desk, table)[0] != digest:
         raise ValueError(f"{piece} has changed during the training")
     return reading

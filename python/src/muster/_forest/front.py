@@ -43,9 +43,6 @@ class HeldBundle(NamedTuple):
     held: Rows
 
     def rows(self, desk: Desk, is_last_use: bool = False) -> Rows:
-        return self.filled_in()
-
-    def filled_in(self) -> Rows:
         return self.held._replace(features=dense(self.held.features))
 
 
@@ -92,13 +89,11 @@ class Front(NamedTuple):
     seats: int = 0
 
     @staticmethod
-    def of(rows: Rows, summary: Summary, needs_digest: bool) -> Front:
+    def of(rows: Rows, summary: Summary, digest: str) -> Front:
         cells = summary.row_count * summary.feature_count
         count = max(math.ceil(cells / _MOST_HELD_CELLS), min(THREADS, cells // _FEWEST_HELD_CELLS))
         slices = even_slices(summary.row_count, 1 if summary.is_tiny else min(count, summary.row_count))
-        bundles = [HeldBundle(own.start, part_of(rows, own)) for own in slices]
-        digests = map_on_threads("muster-forest", THREADS, lambda own: own.filled_in().digest(), bundles * needs_digest)
-        return Front(summary, hashlib.sha256(b"".join(digests)).hexdigest()[:24], bundles)
+        return Front(summary, digest, [HeldBundle(own.start, part_of(rows, own)) for own in slices])
 
     def survey(self, staff: Staff, recipe: Recipe) -> Survey:
         stage = Stage.over_bundles(

@@ -264,6 +264,8 @@ class Job(Staff):
         else:  # It may have been given because the earlier place was full, or out of reach.
             may_use = (place.folder or "").startswith(f"{self._run._folder}-")
         if may_use and self.shelf.is_intact():
+            if record[3] != self.memory:  # The work is cut otherwise, so only the finished trees can stay.
+                self._begin_round(self._round + 1)
             return True
         if may_use and not place.is_temporary and Lasting.are_in(self.map):
             self._begin_round(self._round + 1)
@@ -286,7 +288,7 @@ class Job(Staff):
     def _begin_round(self, number: int) -> None:
         self._round = number
         self.shelf.prepare()
-        patiently(self.map.set, RECORD, [list(self.place), self.size, number])
+        patiently(self.map.set, RECORD, [list(self.place), self.size, number, self.memory])
 
     def _use(self, place: Place, size: int, maps: list[str]) -> None:
         """The first driver's size stays, since the tasks were cut by it."""

@@ -14,6 +14,7 @@ import numpy
 
 from .._run.threads import map_on_threads
 from .binning import Binned, Binning
+from .exact import exact_sum
 from .front import Part
 from .pruning import pruned
 from .rows import THREADS, Array, Lots, even_slices
@@ -107,7 +108,7 @@ class Sums(NamedTuple):
         if targets.dtype.kind != "f":
             return Sums(len(targets), Fraction(int((targets != guesses).sum())))
         errors, distances = ((targets - own).clip(-_LARGEST_DISTANCE, _LARGEST_DISTANCE) for own in (guesses, origin))
-        return Sums(len(targets), *map(_exact_sum, (errors**2, distances, distances**2)))
+        return Sums(len(targets), *map(exact_sum, (errors**2, distances, distances**2)))
 
     def score(self, has_classes: bool) -> float:
         """The accuracy, or R² with scikit-learn's answers for one row and for a constant target."""
@@ -220,11 +221,3 @@ def _trees_in(desk: Desk, forest: Forest, rows: Binned) -> Iterator[tuple[int, C
         return pruned(tree, forest.binning).predict(forest.binning, rows.bins, numbers)
 
     return ((tree.seed, partial(predict, tree)) for tree in desk.shelf.get_all(forest.trees))
-
-
-def _exact_sum(values: Array) -> Fraction:
-    terms, total = values.tolist(), Fraction(0)
-    while rest := math.fsum(terms):
-        total += Fraction(rest)
-        terms.append(-rest)
-    return total

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import hashlib
 import math
 import os
 import sys
@@ -12,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy
 
 from .._scrambling import scramble as scramble
+from .exact import as_float, exact_sum, exact_sums
 from .loops.layout import Array as Array
 from .recipe import Recipe
 
@@ -44,9 +44,12 @@ class Rows(NamedTuple):
         copies: Array = numpy.minimum(numpy.ceil(self.weights_or_ones()), most).astype(numpy.uint8)
         return copies
 
-    def digest(self) -> bytes:
-        arrays = (array.T if array.flags.f_contiguous else array for array in self if array is not None)
-        return b"".join(hashlib.sha256(numpy.ascontiguousarray(array).data).digest()[:16] for array in arrays)
+    def mean(self, classes: int) -> Array:
+        """Each class's share, or the mean target. A tree that has drawn no row predicts it."""
+        weights = self.weights_or_ones()
+        shares = weights / as_float(exact_sum(weights))
+        sums = exact_sums(shares, self.targets, classes) if classes else [exact_sum(shares * self.targets)]
+        return numpy.array(sums, float)
 
 
 class Lots(NamedTuple):

@@ -5,10 +5,12 @@ from __future__ import annotations
 import math
 from collections import Counter
 from collections.abc import Sequence
+from fractions import Fraction
 from typing import NamedTuple
 
 import numpy
 
+from .exact import as_float, exact_sum
 from .rows import Array, Rows
 
 _MOST_TINY_CELLS = 1 << 20
@@ -19,7 +21,7 @@ _MOST_COPIES, _WEIGHT_WITHOUT_COPIES = 16, 256
 class Summary(NamedTuple):
     row_count: int
     feature_count: int
-    total_weight: float
+    exact_weight: Fraction
     #: The least weight of the rows that have any.
     lightest_weight: float
     #: Likewise of those rows.
@@ -36,7 +38,7 @@ class Summary(NamedTuple):
         return Summary(
             len(rows.targets),
             rows.features.shape[1],
-            float(weights.sum()),
+            Fraction(len(weights)) if rows.weights is None else exact_sum(weights),
             float(weights.min(initial=numpy.inf, where=weights > 0)),
             float(targets.min()) if len(targets) else math.inf,
             float(targets.max()) if len(targets) else -math.inf,
@@ -48,12 +50,16 @@ class Summary(NamedTuple):
         return Summary(
             sum(part.row_count for part in parts),
             parts[0].feature_count,
-            math.fsum(part.total_weight for part in parts),
+            sum((part.exact_weight for part in parts), Fraction()),
             min(part.lightest_weight for part in parts),
             min(part.lowest_target for part in parts),
             max(part.highest_target for part in parts),
             sum((part.strata for part in parts), Counter()),
         )
+
+    @property
+    def total_weight(self) -> float:
+        return as_float(self.exact_weight)
 
     @property
     def weighted_count(self) -> int:
@@ -79,16 +85,16 @@ class Summary(NamedTuple):
         """About how many copies all rows have. A tree draws as many, unless `max_samples` says otherwise."""
         return max(self.weighted_count, min(self.total_weight, self.weighted_count * self.most_copies))
 
-    def rounded(self) -> Summary:
-        """The total weight's last bits depend on how the rows are cut, and would choose a scale at a power of two."""
-        fraction, exponent = math.frexp(self.total_weight)
-        return self._replace(total_weight=float(numpy.ldexp(numpy.rint(fraction * 2**40), exponent - 40)))
+    @property
+    def weight_of_a_copy(self) -> float:
+        """On average. If all rows weigh alike, it is just their weight."""
+        return as_float(self.exact_weight / Fraction(self.copy_count))
 
     def weighed(self, factors: Array) -> Summary:
         """Of rows that had no weights, given one for each class."""
         strata = Counter({own: count for own, count in self.strata.items() if factors[own] > 0})
         return self._replace(
-            total_weight=float(sum(factors[own] * count for own, count in sorted(strata.items()))),
+            exact_weight=sum((Fraction(factors[own]) * count for own, count in strata.items()), Fraction()),
             lightest_weight=float(min(factors[list(strata)], default=math.inf)),
             lowest_target=float(min(strata, default=math.inf)),
             highest_target=float(max(strata, default=-math.inf)),

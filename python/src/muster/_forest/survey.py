@@ -62,7 +62,7 @@ def _chances(rows: Rows, table: Summary) -> Array:
     own_counts = counts.take(strata.searchsorted(strata_of(rows.targets)), mode="clip")
     weights = rows.weights_or_ones()
     by_stratum = 1 / (4 * len(strata) * own_counts)
-    by_weight = weights / power_of_two_above(table.total_weight) / 2  # Rounded, as its last bits depend on the parts.
+    by_weight = weights / power_of_two_above(table.total_weight) / 2
     shares = numpy.maximum(1 / table.weighted_count, numpy.maximum(by_stratum, by_weight))
     chances: Array = numpy.minimum(1, size * shares) * (weights > 0)
     return chances

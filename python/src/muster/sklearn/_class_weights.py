@@ -2,15 +2,21 @@
 
 from __future__ import annotations
 
+import sys
+from collections.abc import Sequence
+from fractions import Fraction
 from numbers import Real
 from typing import Any, Callable
 
 import numpy
 
+from .._forest.exact import as_float
 from .._forest.rows import Array
 
 
-def factors_for(class_weight: Any, classes: Array, all_classes: Array, totals: Callable[[], Array]) -> Array:
+def factors_for(
+    class_weight: Any, classes: Array, all_classes: Array, totals: Callable[[], Sequence[Fraction]]
+) -> Array:
     """For the table's classes, whose weights `totals` gives. After a warm start the model may have others too."""
     if isinstance(class_weight, dict):
         lacking = numpy.array([label not in class_weight for label in all_classes])
@@ -21,8 +27,8 @@ def factors_for(class_weight: Any, classes: Array, all_classes: Array, totals: C
             )
         return numpy.array([class_weight.get(label, 1) for label in classes], float)
     own = totals()
-    factors = numpy.divide(own.sum() / len(own), own, out=numpy.zeros(len(own)), where=own > 0)
-    return numpy.array([float(f"{factor:.6g}") for factor in factors])  # The last bits depend on the table's cutting.
+    mean = sum(own, Fraction()) / len(own)
+    return numpy.array([as_float(mean / total) if total else 0.0 for total in own]).clip(max=sys.float_info.max)
 
 
 def check_class_weight(class_weight: Any) -> None:

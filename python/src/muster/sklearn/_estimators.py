@@ -44,8 +44,8 @@ class _Forest(ScoredOutOfBag, Serving):
     _plain: ClassVar[Any]
     _criteria: ClassVar[tuple[str, ...]]
     _draws_cuts: ClassVar[bool] = False
-    #: The latest fit's sampling, and the seeds of all the trees that share it.
-    _sampled: tuple[str, frozenset[int]]
+    #: Those with which its fits have marked their trees.
+    _samplings: frozenset[str]
     estimators_: Sequence[Any]
 
     def __init__(
@@ -192,7 +192,7 @@ class _Forest(ScoredOutOfBag, Serving):
                 summary, texts = self._read(training, earlier, X, y, sample_weight, features, exclude)
             else:
                 held, texts = self._validate(earlier, X, decoded(y), decoded(sample_weight), features, exclude)
-                summary = training.hold(held)
+                summary = training.hold(held, texts)
             _check_sizes(summary)
             own_classes = getattr(self, "classes_", None)
             classes: Any = None if own_classes is None else earlier.classes_with(own_classes)
@@ -206,14 +206,14 @@ class _Forest(ScoredOutOfBag, Serving):
             rows, width = summary.row_count, summary.feature_count
             _log.info("growing a forest by %s, on %d rows of %d features", growth, rows, width)
             recipe = self._recipe(seeds, summary)._replace(categories=tuple(categories))
+            sampling, names = training.sampling(recipe, growth, own_classes), getattr(self, "feature_names_in_", None)
             trees = training.grow(
-                recipe, growth, getattr(self, "feature_names_in_", range(width)), bool(self.oob_score)
+                recipe, growth, range(width) if names is None else names, bool(self.oob_score), sampling
             )
             self._take(earlier.joined(trees, own_classes, classes), earlier.batches_with(Batch(len(seeds), categories)))
             if classes is not None:
                 self.classes_, self.n_classes_ = classes, len(classes)
-            sampling = training.sampling(own_classes)
-            self._sampled = sampling, earlier.seeds_by_sampling(sampling).union(seeds)
+            self._samplings = earlier.samplings | {sampling}
             if self.oob_score:
                 self._score_out_of_bag(training.out_of_bag(earlier.sampled(sampling, own_classes), trees), own_classes)
 
@@ -295,7 +295,7 @@ class _Forest(ScoredOutOfBag, Serving):
             max(2, of_rows(self.min_samples_split)),
             of_rows(self.min_samples_leaf),
             self.max_bins,
-            summary.total_weight / summary.copy_count if self.bootstrap else 0.0,
+            summary.weight_of_a_copy if self.bootstrap else 0.0,
             summary.most_copies,
             self._sample_share(summary),
             self.criterion in ("entropy", "log_loss"),

@@ -18,10 +18,11 @@ from scipy.sparse import issparse
 from sklearn.base import BaseEstimator, is_classifier
 from sklearn.utils.validation import check_is_fitted, validate_data
 
-from .._forest.rows import Array
+from .._forest.rows import Array, even_slices
 from .._model.forest import Batch, Forest, Outline
 from .._model.groves import leaves_of, means_of
 from .._run.run import Run
+from .._run.threads import map_on_threads
 from . import _trees
 
 if TYPE_CHECKING:
@@ -29,6 +30,7 @@ if TYPE_CHECKING:
 
 #: Beside the features, the classes and the trees. JSON must be able to hold them.
 _SAVED = ("growth_", "oob_score_")
+_FEWEST_SPARSE_ROWS_OF_A_THREAD = 1000
 
 #: Each estimator's forest, and the trees that it was made of. Predicting must not change an estimator.
 _forests: weakref.WeakKeyDictionary[Any, tuple[Any, Forest]] = weakref.WeakKeyDictionary()
@@ -133,12 +135,20 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         if batches[0].categories:
             raise ValueError(f"a model with categories needs a data frame with named columns, not {type(X).__name__}")
         if issparse(X):  # Dense rows could be a million times as large.
-            plain, X = self.to_sklearn(), _trees.compressed(X)
-            if walk is leaves_of:
-                return numpy.asarray(plain.apply(X))
-            return numpy.asarray(plain.predict_proba(X) if is_classifier(self) else plain.predict(X)[:, None])
+            return self._walked_sparse(walk, _trees.compressed(X))
         X = validate_data(self, X, reset=False, dtype=numpy.float32, ensure_all_finite="allow-nan")
         return walk(forest.held_groves(), lambda _: X, self._threads())
+
+    def _walked_sparse(self, walk: Callable[..., Array], X: Any) -> Array:
+        """Threads share out the rows. scikit-learn's own would share out the trees, and add them up in any order."""
+        plain = self.to_sklearn().set_params(n_jobs=1)
+        method = plain.apply if walk is leaves_of else plain.predict_proba if is_classifier(self) else plain.predict
+        if (threads := min(self._threads(), X.shape[0] // _FEWEST_SPARSE_ROWS_OF_A_THREAD)) > 1:
+            parts = (X[own] for own in even_slices(X.shape[0], threads))
+            found = numpy.concatenate(map_on_threads("muster-predict", threads, method, list(parts)))
+        else:
+            found = method(X)
+        return found.reshape(X.shape[0], -1)
 
     def _forest(self) -> Forest:
         """It is made again if `estimators_` has been changed, as it is to try fewer trees."""

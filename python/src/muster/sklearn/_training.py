@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import copy
-import hashlib
 import logging
 import math
 import tempfile
@@ -19,13 +18,15 @@ import numpy
 from .._forest.binning import Binning
 from .._forest.crew import Crew, import_module
 from .._forest.edges import Edges
+from .._forest.exact import exact_sums
+from .._forest.fingerprint import Fingerprint, digest_of
 from .._forest.front import Front, key_of
 from .._forest.harvest import BYTES_OF_A_LEAF, Harvest, most_leaves, warn_if_absurd
 from .._forest.job import Job
 from .._forest.losses import despite_losses
 from .._forest.out_of_bag import Forest, OutOfBag, Poll, Sums, score_in_parts, shelved
 from .._forest.recipe import Recipe
-from .._forest.rows import THREADS, Array, Lots, Rows, dense, joined
+from .._forest.rows import THREADS, Array, Lots, Rows, joined
 from .._forest.shelf import FolderShelf, Parcel, Shelf
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
 from .._forest.summary import Summary
@@ -55,7 +56,6 @@ _MOST_CELLS_FOR_THREAD = 200_000_000
 _BINS_FOR_A_CELL = 10
 #: On the shelf, beside its bins.
 _OTHER_BYTES_OF_A_ROW = 13
-_CELLS_THAT_TELL_TABLES = 1 << 18
 #: Beyond so many cells for each that is stored, a sparse matrix's bins would take more room than it does, twice over.
 _MOST_CELLS_FOR_A_STORED_ONE = 16
 
@@ -82,25 +82,31 @@ class Training(ExitStack):
         self._run, self._crew, self._trees, self._parameters = run, Crew(run), len(seeds), (seeds, parameters)
         self.memory = USUAL_MEMORY if run is None else run.worker_memory
         self._held: Rows | None = None
-        self._factors: Array | None = None
         self.progress = FitProgress(self._trees)
         if run is not None:
             run._record.fit = self.progress
 
-    def hold(self, rows: Rows) -> Summary:
-        self._held, self._summary = rows, Summary.of(rows).rounded()
-        self._fingerprint = rows._replace(features=_some_cells(rows.features)).digest().hex()
+    def hold(self, rows: Rows, texts: dict[int, Texts]) -> Summary:
+        """`texts` are those of the categories, by the numbers of their features."""
+        self._held, self._summary = rows, Summary.of(rows)
+        of_texts = numpy.zeros(len(rows.targets), numpy.uint64)
+        if texts:
+            from .._forest.categories import hashes_of_texts
+
+            of_texts = hashes_of_texts(len(rows.targets), texts.items())
+        #: Of the table as it was given, and later of its classes' weights too.
+        self._digest = Fingerprint.on_threads(rows, of_texts).digest(self._summary.feature_count)
         return self._summary
 
     def read(self, table: Table, pieces: Sequence[Piece], growth: str) -> Census:
         from .._forest.files import Census
 
-        self._staff = self._staff_for((table, list(map(str, pieces))))
+        self._staff = self._staff_for((table, [str(piece) for piece in pieces if not piece.number]))
         is_large = sum(piece.bytes for piece in pieces) > _MOST_CELLS_FOR_TREES
         foresees_levels = growth == "levels" or (growth == "auto" and is_large)
         self._seats = self._trees * foresees_levels
         self._census = Census(self._staff, table, pieces, self._seats, load_survey_loops if foresees_levels else None)
-        self._summary, self._fingerprint = self._census.summary, self._census.digest
+        self._summary, self._digest = self._census.summary, self._census.digest
         return self._census
 
     def rank(
@@ -119,7 +125,6 @@ class Training(ExitStack):
             orders = orders_of(self._staff, key, census.bundles, self._seats, self._summary, classes, categories)
             census.bundles = [bundle._replace(orders=orders) for bundle in census.bundles]
         else:
-            self._fingerprint += b"".join(own.digest() for own in texts).hex()
             whole, here = Unranked(0, self._held, texts), Here(1)
             orders = orders_of(here, "", [whole], 0, self._summary, classes, categories)
             rows = whole.ranked(here.desk, orders, is_last_use=True)
@@ -130,12 +135,14 @@ class Training(ExitStack):
     def weigh(self, class_weight: Any, classes: Array, all_classes: Array) -> Summary:
         """After `rank`, since a rare class's heavy rows would make a value's mean seem surer than it is."""
         if (held := self._held) is not None:
-            totals = partial(numpy.bincount, held.targets, held.weights, len(classes))
-            self._factors = factors_for(class_weight, classes, all_classes, totals)
-            return self.hold(held.weighed(self._factors))
-        self._factors = factors_for(class_weight, classes, all_classes, self._census.class_totals)
-        self._census.weigh(self._factors)
-        self._summary = self._census.summary._replace(feature_count=self._summary.feature_count)
+            totals = partial(exact_sums, held.weights_or_ones(), held.targets, len(classes))
+            factors = factors_for(class_weight, classes, all_classes, totals)
+            self._held = held.weighed(factors)
+            self._summary = Summary.of(self._held)
+        else:
+            self._census.weigh(factors := factors_for(class_weight, classes, all_classes, self._census.class_totals))
+            self._summary = self._census.summary._replace(feature_count=self._summary.feature_count)
+        self._digest = digest_of(self._digest, factors.tolist())
         return self._summary
 
     def usual_growth(self) -> str:
@@ -143,21 +150,22 @@ class Training(ExitStack):
         stored = cells if self._held is None else self._held.features.size  # A sparse matrix counts no others.
         return "levels" if _MOST_CELLS_FOR_TREES < cells <= stored * _MOST_CELLS_FOR_A_STORED_ONE else "trees"
 
-    def grow(self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool) -> Sequence[Any]:
-        """`names` are those of the features."""
-        self._recipe, self._growth = recipe, growth
-        trees = self._by_levels(names, with_out_of_bag) if growth == "levels" else self._with_progress(self._whole())
+    def sampling(self, recipe: Recipe, growth: str, classes: Array | None) -> str:
+        """It tells tables apart, and ways of drawing their rows."""
+        draws = recipe.bootstrap, recipe.least_weight, recipe.most_copies, recipe.sample_share
+        return digest_of(self._digest, None if classes is None else classes.tolist(), growth, recipe.max_bins, draws)
+
+    def grow(
+        self, recipe: Recipe, growth: str, names: Sequence[object], with_out_of_bag: bool, sampling: str
+    ) -> Sequence[Any]:
+        """`names` are those of the features. Each tree is marked with the sampling."""
+        self._recipe, self._growth, self._mark = recipe, growth, partial(_trees.with_sampling, sampling)
+        if growth == "levels":
+            trees = self._by_levels(names, with_out_of_bag)
+        else:
+            trees = self._with_progress(map(self._mark, self._whole()))
         _log.debug("grew the trees")
         return trees
-
-    def sampling(self, classes: Array | None) -> str:
-        """Once it has grown. It tells tables apart, and ways of drawing their rows, without reading all the cells."""
-        recipe = self._recipe
-        draws = recipe.bootstrap, recipe.least_weight, recipe.most_copies, recipe.sample_share
-        by_class = [own.tolist() for own in (classes, self._factors) if own is not None]
-        return hashlib.sha256(
-            repr((self._fingerprint, by_class, self._growth, recipe.max_bins, draws)).encode()
-        ).hexdigest()[:24]
 
     def out_of_bag(self, earlier: Iterable[Any], trees: Sequence[Any]) -> OutOfBag:
         """Of the trees that it has grown, and earlier ones of the same sampling."""
@@ -244,8 +252,8 @@ class Training(ExitStack):
         grown = self._with_progress(map(harvest.take, self._watched(binning) if recipe.seeds else ()))
         self._forest = Forest(binning, harvest.parcels, mean, len(grown[0]().splits) if grown else 0)
         self.push(lambda kind, _error, _trace: harvest.save_from_clearing() if kind is None else None)
-        convert = partial(_trees.from_bins, recipe, binning, features, mean)
-        return _trees.LazyTrees.of(grown, lambda load: convert(load()))
+        convert, mark = partial(_trees.from_bins, recipe, binning, features, mean), self._mark
+        return _trees.LazyTrees.of(grown, lambda load: mark(convert(load())))
 
     def _fits(self, row_bytes: int) -> bool:
         """Whether one worker can hold the table. A process with no run has room for the bins of the rows it holds."""
@@ -260,7 +268,7 @@ class Training(ExitStack):
         if self._held is None:
             if isinstance(self._staff, Job):
                 self._census.shelve_orders()
-            self._front = Front(self._summary, self._census.digest, self._census.bundles, self._trees)
+            self._front = Front(self._summary, self._digest, self._census.bundles, self._trees)
             surveyors = binners = self._staff
             if isinstance(self._staff, Here):
                 self._staff.desk.shelf = folder or self._staff.shelf
@@ -268,7 +276,7 @@ class Training(ExitStack):
         else:
             most_cells = _BINS_FOR_A_CELL * _MOST_CELLS_FOR_THREAD * self._crew.local_cores
             is_here = self._run is None or (surely_fits and self._cells_looked_at() <= most_cells)
-            self._front = Front.of(self._held, self._summary, needs_digest=not is_here)
+            self._front = Front.of(self._held, self._summary, self._digest)
             self._staff = self._on_local_cores(folder) if is_here else self._staff_for(self._front.digest)
             list(self._staff.parcels(Stage("start", grow_tree, None, (), self._trees, then=load_growing_loops)))
             surveyors, binners = (Here(THREADS, shelf, self.memory) for shelf in (None, self._staff.shelf))
@@ -283,7 +291,7 @@ class Training(ExitStack):
         return table.row_count * (table.feature_count + _OTHER_BYTES_OF_A_ROW) + trees
 
     def _choose_binning(self, staff: Staff, names: Sequence[object]) -> tuple[Binning, Array]:
-        """And the sample's mean. If a tree draws no row, they are so few that the sample has them all."""
+        """And the sample's mean."""
         recipe, survey = self._recipe, self._front.survey(staff, self._recipe)
         _log.debug("surveyed")
         edges = Edges.of(survey, recipe.classes, recipe.max_bins)
@@ -293,12 +301,10 @@ class Training(ExitStack):
                 " apart: replace each code by a statistic of its target, or use growth='trees'",
                 stacklevel=2,
             )
-        targets, weights = survey.sample.targets, survey.sample.weights_or_ones()
-        shares = weights / weights.sum()
-        mean = numpy.bincount(targets, shares, recipe.classes) if recipe.classes else numpy.array([targets @ shares])
         _log.debug("chose the edges")
-        further = further_entries(survey.sample._replace(weights=weights / survey.chances), recipe)
-        return Binning(recipe, self._summary, edges, survey.sample.weights is not None, further), mean
+        sample = survey.sample._replace(weights=survey.sample.weights_or_ones() / survey.chances)
+        has_weights, further = survey.sample.weights is not None, further_entries(sample, recipe)
+        return Binning(recipe, self._summary, edges, has_weights, further), sample.mean(recipe.classes)
 
     def _watched(self, binning: Binning) -> Iterator[Parcel]:
         if isinstance(staff := self._staff, Job):
@@ -318,10 +324,6 @@ class Training(ExitStack):
         terms = recipe, binning, self._summary.row_count, [part.binned for part in self._parts]
         stage = Stage(f"trees-{self._front.digest}", grow_tree, terms, recipe.seeds, duplicates=True)
         return self._staff.parcels(stage)
-
-
-def _some_cells(features: Any) -> Array:
-    return dense(features[:: 1 + features.shape[0] * features.shape[1] // _CELLS_THAT_TELL_TABLES])
 
 
 def _grow_whole(_desk: Desk, job: _trees.WholeJob, seeds: Sequence[int]) -> list[Any]:

@@ -64,7 +64,10 @@ def grow_whole(job: WholeJob, seeds: Sequence[int]) -> list[Any]:
     trees, width = [], int(entries.max()) + 1
     for seed in seeds:
         draws = lots.draws(seed) if recipe.bootstrap else lots.copies
-        weights = (draws if draws.any() else lots.copies) * lots.weight_of_a_copy(rows.weights)
+        if not draws.any():
+            trees.append(stump(recipe, seed, width, rows.mean(recipe.classes)))
+            continue
+        weights = draws * lots.weight_of_a_copy(rows.weights)
         tree = _unfitted(scaled, seed).fit(features, targets, weights / heaviest)
         tree.min_impurity_decrease = recipe.min_impurity_decrease
         tree.max_features = tree.max_features_ = recipe.max_features
@@ -192,6 +195,16 @@ def marked(trees: Sequence[Any], marks: list[str]) -> Sequence[Any]:
 def marks_of(trees: Sequence[Any]) -> list[str]:
     own = snapshot(trees)
     return getattr(own, "marks", None) or [getattr(tree, "_orders", "") for tree in own]
+
+
+def with_sampling(sampling: str, tree: Any) -> Any:
+    """Its seed does not tell a tree, since seeds come again once trees have been removed."""
+    tree._sampling = sampling
+    return tree
+
+
+def sampling_of(tree: Any) -> str:
+    return getattr(tree, "_sampling", "")
 
 
 def as_plain(tree: Any) -> PlainTree:

@@ -25,6 +25,7 @@ class Earlier:
         self._batches: list[Batch] = model._present_batches() if is_warm else []
         self.classes: Array | None = self._fitted.get("classes_")
         self.names: Array | None = self._fitted.get("feature_names_in_")
+        self.samplings: frozenset[str] = self._fitted.get("_samplings", frozenset())
         if model.n_estimators < len(self.trees):
             raise ValueError(
                 f"n_estimators is {model.n_estimators}, but a warm start keeps the {len(self.trees)} fitted trees"
@@ -65,18 +66,16 @@ class Earlier:
             raise ValueError(f"a warm start needs labels like the fitted {self.classes[0]!r}, not {new[0]!r}")
         return self.classes if numpy.isin(new, self.classes).all() else numpy.union1d(self.classes, new)
 
-    def seeds_by_sampling(self, sampling: str) -> frozenset[int]:
-        """Of its trees that were grown on the same table, and drew its rows in the same way."""
-        known, seeds = self._fitted.get("_sampled", ("", frozenset()))
-        return frozenset(seeds if known == sampling else ())
-
     def sampled(self, sampling: str, own_classes: Array | None) -> Iterator[Any]:
-        """Those trees, for the table's classes. No others can tell which rows they have left out."""
-        seeds = self.seeds_by_sampling(sampling)
-        if self.trees and not seeds:
+        """Its trees that drew the same table's rows in the same way, for the table's classes.
+
+        No others can tell which rows they have left out.
+        """
+        if self.trees and sampling not in self.samplings:
             _log.info("the earlier trees were not drawn from this table, so the out-of-bag score is of the new ones")
-        for tree in self.trees if seeds else ():
-            if tree.random_state in seeds:
+            return
+        for tree in self.trees:
+            if _trees.sampling_of(tree) == sampling:
                 yield tree if own_classes is None else _trees.with_classes(tree, self.classes, own_classes)
 
     def joined(self, trees: Sequence[Any], own_classes: Array | None, classes: Array | None) -> Sequence[Any]:
