@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import eventually
+from scripted_node import scripted
 
 import muster
 
@@ -34,7 +35,7 @@ def test_a_call_that_another_thread_has_under_way_is_not_repeated(run, client, p
         proxy.lose_replies = True
         left = pool.submit(first, ada)
         eventually(lambda: client.counter("rows").get())
-        time.sleep(0.06)
+        time.sleep(0.16)
         with is_refused("might run twice.*with_deadline.*step key"):
             repeat(ada)
         proxy.cut()
@@ -49,7 +50,7 @@ def test_nor_is_one_that_another_task_has_under_way(run, client, proxy):
             proxy.lose_replies = True
             left = asyncio.ensure_future(add(ada))
             await asyncio.to_thread(eventually, lambda: client.counter("rows").get())
-            await asyncio.wait([left], timeout=0.06)
+            await asyncio.wait([left], timeout=0.16)
             with is_refused("might run twice"):
                 await add(ada)
             proxy.cut()
@@ -61,15 +62,28 @@ def test_nor_is_one_that_another_task_has_under_way(run, client, proxy):
 def test_tasks_that_begin_together_make_equal_calls_however_slowly_they_go_on(run):
     async def count(ada, pause):
         for _ in range(3):
-            await add(ada)
             time.sleep(pause)
+            await add(ada)
 
     async def work():
         async with muster.AsyncClient(namespace=run, name="ada") as ada:
-            await asyncio.gather(*(count(ada, 0.06 * number) for number in range(3)))
+            await asyncio.gather(*(count(ada, 0.16 * number) for number in range(3)))
             assert await ada.counter("rows").get() == 9
 
     asyncio.run(work())
+
+
+def test_callers_that_have_taken_turns_at_a_call_go_on_through_a_stall(monkeypatch):
+    ada, node = scripted(monkeypatch, name="ada")
+    together = [add(ada), add(ada)]
+    for answer in (1, 1, 2):  # Its turn comes first.
+        node.reply(answer)
+    stalled = add(ada)
+    node.pass_time(1)
+    late = add(ada)
+    for answer in (3, 4):
+        node.reply(answer)
+    assert [request.outcome() for request in (*together, stalled, late)] == [1, 2, 3, 4]
 
 
 RECEIVES = {

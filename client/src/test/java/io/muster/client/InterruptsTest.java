@@ -219,7 +219,7 @@ class InterruptsTest {
     void aCallThatAnotherThreadHasHadUnderWayForAWhileIsNotRepeated() {
         addOnAnotherThread();
         Received sent = cluster.next();
-        cluster.run(50);
+        cluster.run(150);
 
         assertThatThrownBy(trees.incrementAndGetAsync()::join).hasMessageContainingAll("might run twice", "step key");
         assertThat(ada.chainAsync(InterruptsTest::addLeafAndTree)).isCompletedExceptionally();
@@ -233,16 +233,19 @@ class InterruptsTest {
         cluster.run(1000);
         var pipelined = trees.incrementAndGetAsync();
         var together = addOnAnotherThread();
-        cluster.next().answer(1);
+        for (long count = 1; count <= 3; count++) {
+            cluster.next().answer(count);
+        }
+        var stalled = trees.incrementAndGetAsync();
         cluster.run(1000);
         var inTurn = addOnAnotherThread();
-        for (long count = 2; count <= 4; count++) {
+        for (long count = 4; count <= 5; count++) {
             cluster.next().answer(count);
         }
 
-        assertThat(Stream.of(first, pipelined, together, inTurn))
+        assertThat(Stream.of(first, pipelined, together, stalled, inTurn))
                 .map(CompletableFuture::join)
-                .containsExactly(1L, 2L, 3L, 4L);
+                .containsExactly(1L, 2L, 3L, 4L, 5L);
     }
 
     private CompletableFuture<Long> addOnAnotherThread() {

@@ -8,6 +8,8 @@ import io.muster.client.engine.calls.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Line extends LinkedItems<Line.Entry> {
     /** Equal calls that begin within this time of each other are meant as several. A repeat follows a wait. */
-    private static final long TOGETHER = 50 * Time.MILLIS;
+    private static final long TOGETHER = 150 * Time.MILLIS;
 
     /** The keys that were used before the first request in the line. */
     final StepKeys keys = new StepKeys();
@@ -29,10 +31,11 @@ final class Line extends LinkedItems<Line.Entry> {
 
     private long queuedBytes;
 
-    /** When the last of those joined, and the last that was settled ahead of others. */
+    /** When the last of those joined. */
     private long joinedAt;
 
-    private @Nullable Request<?> settledAhead;
+    /** The hashes of the changes of the last request that was settled with another thread's equal one behind it. */
+    private Set<Integer> takenInTurns = Set.of();
 
     interface Starter {
         /** The request may send from now on. */
@@ -92,20 +95,24 @@ final class Line extends LinkedItems<Line.Entry> {
 
     /**
      * Nothing shows that a program has stopped waiting for another thread, whose call goes on. But threads that have been
-     * taking turns at an equal call are not repeating it.
+     * seen to take turns at an equal call are not repeating it.
      */
     private void refuseARepeat(Request<?> request) {
         for (Entry ahead = newest(); ahead != null; ahead = ahead.older) {
             if (ahead.request.holdsNumber
                     && !Objects.equals(ahead.request.askedBy, request.askedBy)
                     && shareAChange(request, ahead.request)
-                    && (settledAhead == null || !shareAChange(request, settledAhead))) {
+                    && !takenInTurns.containsAll(hashesOfChanges(request))) {
                 throw new IllegalStateException(
                         request.describe() + " equals a call that another thread has under way, "
                                 + "so it might run twice. If you stopped waiting for that one, let it end and then resume, and "
                                 + "limit calls by withDeadline. If both are meant, give each a step key");
             }
         }
+    }
+
+    private static Set<Integer> hashesOfChanges(Request<?> request) {
+        return UnreadCalls.changesOf(request).map(Object::hashCode).collect(Collectors.toSet());
     }
 
     private static boolean shareAChange(Request<?> one, Request<?> other) {
@@ -131,7 +138,6 @@ final class Line extends LinkedItems<Line.Entry> {
         unlink(entry);
         waits -= entry.request.kind.waits() ? 1 : 0;
         inOrder -= entry.isInOrder ? 1 : 0;
-        settledAhead = inOrder == 0 ? null : settledAhead;
         queuedBytes -= entry.starter == null ? 0 : Call.weightOf(entry.request.body);
         startFirst(now);
     }
@@ -141,7 +147,12 @@ final class Line extends LinkedItems<Line.Entry> {
         keys.clear();
         if (inOrder > 1) {
             open.noteProgress(now);
-            settledAhead = entry.request;
+            Entry next = entry.newer;
+            if (next != null
+                    && !Objects.equals(next.request.askedBy, entry.request.askedBy)
+                    && shareAChange(entry.request, next.request)) {
+                takenInTurns = hashesOfChanges(entry.request);
+            }
         }
         leave(entry, now);
     }
