@@ -41,7 +41,6 @@ In the same runs, the new build made 399,000 and 400,000 calls a second on one c
 
 - Only a node that has clients of both runs knows of the other. A run with fewer workers than there are nodes is protected in part.
 - After 5 s without a call, a run's first one finds the whole queue again.
-- Thousands of connections with a few calls each are not deep.
 - **A wrong guess:** that the largest merges fill the nodes' piles and so keep small ones waiting. A build that printed each such wait printed none.
 
 ## Floods of long values
@@ -70,3 +69,27 @@ It took turns with 0.6.0 on a quiet machine, where the other run's rounds usuall
 
 It gained nothing, and was removed. The likely reason is that a run which is held up makes few calls, and so earns too little to get going again. A steeper rule would cap every heavy run at 40 MB a second
 beside an ordinary neighbour. A better one would go by how long the other run's calls wait, and not by their number.
+
+## Many connections, and long values again
+
+These figures are from the simulator: three nodes, one group, and links that are the only limit. The other run sets a value of 4 KiB, and a cell has its median and then the flood's calls a second.
+
+**Many shallow connections** are fixed. A relay finds the namespace that makes most of its calls by Boyer and Moore's vote, which costs a comparison for each call, and takes that one's connections for deep from their fourth call on.
+Counting each namespace's calls exactly would have needed a table on the busiest path. The first three calls always pass, or a stuck group's calls could keep out a worker's renewals.
+
+| 500 connections with 30 calls each, on 2 MiB a second (8 ms alone) | |
+|---|---|
+| As it was | 511 ms; 27,300 |
+| With the vote | 35 ms; 25,700 |
+
+**For long values,** a node's window for bulk was narrowed while another namespace was in use. The links carry 100 MiB a second, and the call takes 4.2 ms alone.
+
+| Window | 64 of 256 KiB | 4 of 4 MiB |
+|---|---|---|
+| As it is | 80 ms; 200 | 81 ms; 12 |
+| 4 MiB | 21 ms; 198 | 4.3 ms; 11 |
+| 512 KiB | 5.8 ms; 107 | 4.3 ms; 11 |
+
+That looks like a fix, but it was not kept. The simulator charges nothing for processors, and on real ones the same idea doubled the other run's rounds beside the longest values (the third row of the table above).
+It would also narrow a large allreduce, whose parts stay in that window until they are added up, whenever any second namespace made a call. No quiet machine was at hand to settle either point.
+`FloodStoriesTest.norIfTheyAreLong` is expected to fail until then.

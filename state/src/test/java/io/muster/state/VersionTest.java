@@ -46,7 +46,7 @@ class VersionTest {
     }
 
     private static Replica unraised(GroupStates states) {
-        return new Replica(states, states.empty(0, Slots.COUNT, Versions.PREVIOUS)).under(LogRules.VERSION_6);
+        return new Replica(states, states.empty(0, Slots.COUNT, Versions.PREVIOUS)).under(LogRules.VERSION_7);
     }
 
     private int formatOfSnapshot() {

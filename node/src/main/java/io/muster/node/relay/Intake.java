@@ -29,6 +29,7 @@ final class Intake {
     private static final long HEAD_OF_LINE = -1;
 
     final Inlets inlets;
+    final Busiest busiest = new Busiest();
 
     private final Map<Session, Queue<ClientRequest>> held = new LinkedHashMap<>();
     /** For each session whose first held call renews a lease, oldest first: what moves it to the head of the line. */
@@ -125,7 +126,8 @@ final class Intake {
 
     /** The other shares hold so many small calls that working them off takes the groups seconds. */
     private boolean mustMakeWay(Session session, int length) {
-        return session.isDeepCall(length) && budget.company.isThere(relay.home.nowMillis());
+        return session.isDeepCall(length, busiest.is(session.lastNamespace))
+                && budget.company.isThere(relay.home.nowMillis());
     }
 
     private static boolean isLoneCall(ClientRequest request, Predicate<CallView> kind) {

@@ -30,6 +30,9 @@ public final class Session implements BulkSender {
     private static final int MODEST_CALLS = 1024;
     private static final int SHALLOW_CALLS = 32;
 
+    /** Enough for a wait and a renewal, which a stuck group's calls must not keep out. */
+    private static final int SHALLOW_CALLS_OF_BUSIEST = 2;
+
     /** The size of the latest large result since the client last had nothing under way, or 0. */
     int largeResultBytes;
 
@@ -57,6 +60,10 @@ public final class Session implements BulkSender {
     private int pauses;
     private int unfinishedFrameBytes;
     private int unanswered;
+
+    /** Of its latest call on an object. */
+    long lastNamespace;
+
     private boolean closed;
     private int highestVersion = Versions.CURRENT;
     private boolean toldToMove;
@@ -262,8 +269,11 @@ public final class Session implements BulkSender {
         return unanswered <= MODEST_CALLS && length < PendingCall.SMALL_BYTES;
     }
 
-    boolean isDeepCall(int length) {
-        return unanswered > SHALLOW_CALLS && length < PendingCall.SMALL_BYTES && !trusted;
+    /** A flood may come over many connections, so those of the busiest namespace are deep much sooner. */
+    boolean isDeepCall(int length, boolean isOfBusiest) {
+        return unanswered > (isOfBusiest ? SHALLOW_CALLS_OF_BUSIEST : SHALLOW_CALLS)
+                && length < PendingCall.SMALL_BYTES
+                && !trusted;
     }
 
     boolean hasRoomFor(int bytes) {

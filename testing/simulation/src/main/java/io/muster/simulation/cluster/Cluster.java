@@ -9,6 +9,7 @@ import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.Payload;
 import io.muster.simulation.check.ClusterTime;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
@@ -62,6 +63,7 @@ public final class Cluster {
     private ClusterMap newestMap;
     private int clockSteps;
     private BiConsumer<Machine, Moment> watcher = (_, _) -> {};
+    private @Nullable LogWatcher logWatcher;
 
     /** The founders start as soon as the world runs. */
     public Cluster(World world, Setup setup) {
@@ -276,6 +278,21 @@ public final class Cluster {
 
     public void tallyEvents() {
         running().forEach(RunningNode::tallyEvents);
+    }
+
+    /** Hears of an entry each time that a node logs it. */
+    public interface LogWatcher {
+        void onAppend(int group, long index, long term, byte[] bytes);
+    }
+
+    public void onAppend(LogWatcher entries) {
+        logWatcher = entries;
+    }
+
+    void appended(int group, long index, long term, Payload entry) {
+        if (logWatcher != null) {
+            logWatcher.onAppend(group, index, term, entry.toArray());
+        }
     }
 
     /** The watcher is called from inside the node, so it may only schedule what it wants to do. */

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine with one node's disk. Like a service manager, it restarts a node that stops of its own accord. */
 public final class Machine {
-    private final Cluster cluster;
+    final Cluster cluster;
     private final World world;
     private final Dice dice;
     private final int index;

@@ -35,6 +35,7 @@ final class WatchedStore implements Store {
     @Override
     public void append(int group, long index, long term, Payload entry) {
         store.append(group, index, term, entry);
+        machine.cluster.appended(group, index, term, entry);
         long ticket = store.written();
         ReplicaAudit.EntryId id = new ReplicaAudit.EntryId(group, index, term);
         // A node writes old entries again to free a segment, and the plan may have changed since.

@@ -2,12 +2,7 @@ package io.muster.simulation.oldmessages;
 
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
-import io.muster.node.link.Topic;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.Versions;
-import io.muster.replication.Entry;
-import io.muster.replication.MessageCodec;
-import io.muster.replication.RaftMessage.Append;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.fault.Nemesis;
@@ -21,54 +16,39 @@ import io.muster.simulation.workload.Reruns;
 import io.muster.simulation.workload.TaskRun;
 import io.muster.simulation.workload.TrainingRun;
 import io.muster.simulation.workload.UserTypeCalls;
-import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** A simulated cluster of version 6, which works through faults. */
+/** A simulated cluster that has yet to be raised, which works through faults. */
 public final class Traffic {
     private static final long DURATION = 12 * SECOND;
 
     private Traffic() {}
 
-    /** Hears of an entry each time that a primary sends it. */
-    public interface Entries {
-        void onAppend(int group, long index, long term, byte[] bytes);
+    /** At the previous release's version. */
+    public static void playLogs(long seed, Cluster.LogWatcher entries) {
+        play(seed, _ -> new Setup(4).beginAtPreviousVersion(), cluster -> cluster.onAppend(entries));
     }
 
-    public static void playLogs(long seed, Entries entries) {
-        play(seed, _ -> new Setup(4), packet -> {
-            for (Message message : Version6Reader.messagesOf(packet)) {
-                if (message.kind().equals("REPLICATION/Append")) {
-                    ByteReader in = new ByteReader(HexFormat.of().parseHex(message.hex()));
-                    Topic.read(in);
-                    int group = in.natural();
-                    Append append = (Append) MessageCodec.read(in);
-                    long index = append.previous().index();
-                    for (Entry entry : append.entries()) {
-                        entries.onAppend(
-                                group, ++index, entry.term(), entry.bytes().toArray());
-                    }
-                }
-            }
-        });
-    }
-
+    /** At version 6. */
     static Cluster play(long seed, Consumer<byte[]> onPacket) {
-        return play(seed, Setup::draw, onPacket);
+        return play(
+                seed,
+                dice -> Setup.draw(dice).beginAtVersion(Versions.VERSION_6),
+                cluster -> cluster.network().delay(packet -> {
+                    if (packet.bytes() != null) {
+                        onPacket.accept(packet.bytes());
+                    }
+                    return 0;
+                }));
     }
 
-    private static Cluster play(long seed, Function<Dice, Setup> setups, Consumer<byte[]> onPacket) {
+    private static Cluster play(long seed, Function<Dice, Setup> setups, Consumer<Cluster> tap) {
         World world = new World(seed, null);
         Dice dice = world.newDice();
-        Setup setup = setups.apply(dice).beginAtVersion(Versions.VERSION_6);
+        Setup setup = setups.apply(dice);
         Cluster cluster = new Cluster(world, setup);
-        cluster.network().delay(packet -> {
-            if (packet.bytes() != null) {
-                onPacket.accept(packet.bytes());
-            }
-            return 0;
-        });
+        tap.accept(cluster);
         new RandomCalls(cluster, null);
         new UserTypeCalls(cluster);
         new Crowds(cluster);
