@@ -42,4 +42,9 @@ public interface SinceVersion8 {
     default boolean deletesAfterDueWaiters() {
         return isSinceVersion8();
     }
+
+    /** Before, waiters that had filled a quota or a node kept out the short call that would have released them. */
+    default boolean releasesWaitersWhenFull() {
+        return isSinceVersion8();
+    }
 }

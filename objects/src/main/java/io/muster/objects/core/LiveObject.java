@@ -21,6 +21,11 @@ public interface LiveObject {
         return true;
     }
 
+    /** Whether what this method brings would go straight to a waiter. */
+    default boolean handsToWaiter(String method) {
+        return false;
+    }
+
     /** The time asked for through {@link Context#wakeAt} has come. */
     default void onTime(Context context) {}
 

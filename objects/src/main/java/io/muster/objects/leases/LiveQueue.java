@@ -518,6 +518,11 @@ public final class LiveQueue extends Lessor {
     }
 
     @Override
+    public boolean handsToWaiter(String method) {
+        return method.equals("put") && leases.firstInLine() != null;
+    }
+
+    @Override
     public Saved save() {
         List<Item> back = List.copyOf(handedOut.returned);
         List<Long> numbers = List.copyOf(handedOut.leased.keySet());

@@ -105,6 +105,11 @@ public final class LiveValue implements LiveObject {
     }
 
     @Override
+    public boolean handsToWaiter(String method) {
+        return waiters.size() > 0;
+    }
+
+    @Override
     public boolean withdraw(long waiter, Context context) {
         waiters.remove(waiter);
         return true;

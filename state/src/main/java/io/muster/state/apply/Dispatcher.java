@@ -23,6 +23,7 @@ import io.muster.protocol.WillCalls;
 import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
@@ -164,7 +165,8 @@ public final class Dispatcher {
                 host.complete(CommonResults.NULL);
                 return true;
             }
-            host.account.admit(purposeOf(call, method, found));
+            boolean releases = full && releasesWaiter(call, method, found);
+            host.account.admit(releases ? Purpose.UNCHECKED : purposeOf(call, method, found));
             if (found != null && call.isSystem() && call.kind() > CallHeader.GENERATED) {
                 chargeSponsor(space, call, key, found, replies);
             }
@@ -173,7 +175,10 @@ public final class Dispatcher {
             } else if (method.effect() == Effect.READS && !(method.type() instanceof StoredType)) {
                 read(found == null ? create(call, method.type()) : found, method, call, callee);
                 checkResult(space.clients.results);
-            } else if (full && !method.alwaysHasRoom() && (found == null || method.effect() == Effect.GROWS)) {
+            } else if (full
+                    && !releases
+                    && !method.alwaysHasRoom()
+                    && (found == null || method.effect() == Effect.GROWS)) {
                 return false;
             } else {
                 StoredObject object = found == null ? create(call, method.type()) : found;
@@ -194,6 +199,16 @@ public final class Dispatcher {
             host.complete(refusal.result());
         }
         return true;
+    }
+
+    /** Waiters take room, and must not keep out what they wait for. Such a call adds about as much as its waiter gives up. */
+    private boolean releasesWaiter(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
+        return found != null
+                && method.effect() == Effect.GROWS
+                && call.kind() == CallHeader.GENERATED
+                && call.argumentsLength() <= Room.SLIGHT_BYTES
+                && host.rules().releasesWaitersWhenFull()
+                && found.live.handsToWaiter(method.name());
     }
 
     private void chargeSponsor(NamespaceState space, CallView call, long key, StoredObject object, Replies replies) {
