@@ -375,10 +375,5 @@ class Job(Staff):
 
 def _room_of(client: Client) -> float:
     """About how many more bytes the cluster and the namespace's quota take."""
-    try:
-        room = patiently(client.object("$node", "self").read, "room")
-    except DidNotHappenError as error:
-        if error.status is not Status.NO_SUCH_METHOD:  # As a node of release 0.6.0 answers.
-            raise
-        room = math.inf
+    room = patiently(client.object("$node", "self").read, "room")
     return float(room if math.isinf(quota := quota_of(client)) else min(room, quota - usage_of(client)))

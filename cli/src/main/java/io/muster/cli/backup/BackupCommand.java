@@ -66,7 +66,7 @@ public final class BackupCommand implements Callable<Integer> {
                                 "backup-done",
                                 taken.instant().toEpochMilli());
                     } catch (MusterException _) {
-                        // It is down, or of release 0.6.0.
+                        // It is down.
                     }
                 });
             }

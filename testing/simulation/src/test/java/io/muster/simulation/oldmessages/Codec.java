@@ -16,6 +16,7 @@ import io.muster.protocol.RecordCodec;
 import io.muster.replication.MessageCodec;
 import io.muster.replication.RaftMessage;
 import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.commons.lang3.function.Failable;
@@ -45,11 +46,20 @@ record Codec<T>(Class<T> type, Function<ByteReader, T> reader, BiConsumer<T, Byt
     static final Codec<?> TESTIMONY = withOwnMethods(named("outlier.Testimony"));
     static final Codec<?> HANDSHAKE = withRecordCodec(named("identity.Handshake"));
 
-    /** Release 0.6.0 stops reading where the versions begin. */
-    static final Codec<NodeStatus> STATUS =
-            new Codec<>(NodeStatus.class, whole(NodeStatus.class).reader, (status, out) -> {
+    /** What a node of release 0.7.0 says after the part that was recorded. It has no later component. */
+    private static final byte[] VERSIONS =
+            new RecordCodec<>(VersionStatus.class).encode(new VersionStatus("0.7.0", 7, true, 7, 0));
+
+    /** The previous release stops reading after the versions. */
+    static final Codec<NodeStatus> STATUS = new Codec<>(
+            NodeStatus.class,
+            in -> NodeStatus.decode(
+                    new ByteWriter().raw(in.raw(in.remaining())).raw(VERSIONS).toArray()),
+            (status, out) -> {
                 byte[] all = status.encode();
-                out.raw(all, 0, all.length - new RecordCodec<>(VersionStatus.class).encode(status.versions()).length);
+                byte[] versions = new RecordCodec<>(VersionStatus.class).encode(status.versions());
+                String bytes = new String(all, StandardCharsets.ISO_8859_1);
+                out.raw(all, 0, bytes.lastIndexOf(new String(versions, StandardCharsets.ISO_8859_1)));
             });
 
     static final Codec<ClusterMap> MAP = whole(ClusterMap.class);
