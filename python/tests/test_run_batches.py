@@ -103,6 +103,17 @@ def test_quick_calls_share_batches_and_slow_ones_do_not(night, monkeypatch):
     assert len(reports_of(night.client)) == quick + 60
 
 
+def test_a_long_call_that_is_the_last_of_its_batch_holds_up_no_result(night, log, monkeypatch):
+    before, long = as_one_batch(night, log, a={}, b={"waits_for": "!"})
+    monkeypatch.setattr(shift, "LONGEST_BATCH_SECONDS", 600)
+    with workers(night):
+        eventually(lambda: "b" in log.read_text())
+        monkeypatch.setattr(shift, "LONGEST_BATCH_SECONDS", 0.06)
+        assert (before.result(60), long.running()) == ("a", True)
+        step(log, "!")
+        assert long.result(60) == "b"
+
+
 def test_a_long_call_holds_up_neither_the_results_before_it_nor_the_calls_behind_it(night, log):
     before, long, behind = as_one_batch(night, log, a={}, b={"waits_for": "!"}, c={})
     with workers(night, 2):

@@ -63,7 +63,7 @@ class Attempts:
         self._board = board
         self._surroundings = surroundings
         self._classes = Classes()
-        self._cache = Cache()
+        self.cache = Cache()
         self._printed = Printed()
         self._imports = Imports(with_installed=True)
         self._first_modules: set[str] = earlier._first_modules if earlier else set(sys.modules)
@@ -165,7 +165,8 @@ class Attempts:
 
     def _call(self, order: Order, setting: Setting, drivers: Code, run: Runner) -> tuple[Pickle, Code]:
         client_settings.expects_numpy, inline_bytes = setting.has_numpy, setting.inline_bytes
-        read_shared = partial(self._cache.read, self._inputs.read)
+        self.cache.begin_call()
+        read_shared = partial(self.cache.read, self._inputs.read)
         loader, began = Loader(self._classes, self._inputs.read, read_shared, order.tracking_ids), time.time()
         try:
             with ImportGuard(drivers, self._refused):

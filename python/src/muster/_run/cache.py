@@ -40,11 +40,19 @@ class Cache:
     def __init__(self) -> None:
         #: By digest and size, with the latest last.
         self._kept: dict[tuple[str, int], _Copied | _Mapped] = {}
+        #: What the present call has read. A value may have many parts, which must not push each other out.
+        self._in_use: set[tuple[str, int]] = set()
+
+    def begin_call(self) -> None:
+        self._in_use.clear()
+
+    def clear(self) -> None:
+        self._kept.clear()
 
     def read(self, fetch: Read, digest: str, size: int) -> memoryview:
         kept = self._kept.pop((digest, size), None)
         if kept is None:
-            while sum(size for _, size in self._kept) > _CACHED_BYTES:
+            while sum(key[1] for key in self._kept if key not in self._in_use) > _CACHED_BYTES:
                 del self._kept[next(iter(self._kept))]
             data = fetch(digest, size)
             try:
@@ -52,4 +60,5 @@ class Cache:
             except OSError:  # The temporary folder is full.
                 kept = _Copied(data)
         self._kept[digest, size] = kept
+        self._in_use.add((digest, size))
         return kept.copy()

@@ -67,6 +67,7 @@ class Worker(WorkerState):
                 raise
             finally:
                 self.surroundings.leave()
+                self.attempts.cache.clear()  # A platform may use the process again, and cycles keep this worker.
         return self.calls_made
 
     def _make_calls(self, idle_seconds: float, has_place: Callable[[], bool]) -> None:

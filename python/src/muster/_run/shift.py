@@ -61,7 +61,8 @@ class Shift:
         self.is_over = False
 
     def is_batch(self) -> bool:
-        return self._end > max(1, self.begun)
+        """Whether the call under way holds up others: those behind it, or the outcomes of those before it."""
+        return self._end > max(1, self.begun) or bool(self.current and self._outcomes)
 
     def make_calls(self) -> None:
         self._tell_watch(self)

@@ -94,17 +94,19 @@ class _Slurm(Launcher):
     def failures(self, event: Event, fleet: str, tickets: Collection[str]) -> dict[str, Cause]:
         found: dict[str, Cause] = dict.fromkeys(tickets, "made a job that Slurm no longer lists")
         listed = output_of(
-            "squeue", "--noheader", "--all", "--array", "--states=all", f"--name={fleet}", "--format=%k|%F|%K|%T|%r"
+            "squeue", "--noheader", "--all", "--array", "--states=all", f"--name={fleet}", "--format=%k|%F|%K|%T|%P|%r"
         )
         hopeless, last_words = [], cache(_last_words)
         for line in listed.splitlines():
-            request, array, index, state, reason = line.split("|", 4)
+            request, array, index, state, partitions, reason = line.split("|", 5)
             ticket = ticket_of(request, index)
             if found.pop(ticket, None) is None:
                 continue
             if state in _ENDED:
                 found[ticket] = f"made the job {array}_{index}, which ended as {state}{last_words(array)}"
             elif state == "PENDING" and reason in _HOPELESS:
+                if "," in partitions and reason.startswith("Partition"):  # It shows one's reason, and another may do.
+                    continue
                 found[ticket] = f"made the job {array}_{index}, which cannot start: {_HOPELESS[reason]} ({reason})"
                 hopeless.append(f"{array}_{index}")
         if hopeless:

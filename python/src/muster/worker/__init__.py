@@ -10,7 +10,7 @@ from .._client import Client
 from .._engine.settings import numpy_finder
 from .._errors import MusterError
 from .._fleet.places import Place
-from .._run.board import GONE, Board, patiently
+from .._run.board import GONE, Board, patiently, without_deadline
 from .._run.clients import LentClient, RunClient
 from .._run.serving import Worker, current_worker
 from .._run.stranding import SECONDS_WITHOUT_CLUSTER, closed_if_stranded
@@ -43,7 +43,8 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
             board, worker.seconds_left, SECONDS_WITHOUT_CLUSTER if event.get("ticket") else math.inf
         ):
             try:
-                patiently(own.ready)
+                # A local worker ends with its driver, and one that gave up would fail the run.
+                patiently((without_deadline(own) if "parent" in event else own).ready)
                 place = Place(board, int(event["workers"]), event["ticket"]) if event.get("ticket") else None
             except MusterError as error:
                 if error.status in GONE and event.get("ticket"):  # A platform would try again after an error.

@@ -23,6 +23,7 @@ from . import IDLE_SECONDS, handler
 
 _LOOK_EVERY_SECONDS = 0.2
 _SECONDS_TO_HAND_BACK = 2.0
+_SECONDS_FOR_THREADS = 2.0
 #: Held while the worker is being ended, so that it does not exit before the programs that its calls started.
 _ending = threading.Lock()
 
@@ -101,6 +102,19 @@ def _start_again(options: dict[str, float], folder: bytes, environment: dict[str
     os.execve(sys.executable, [*worker_command(), *arguments], environment)
 
 
+def _exit_despite_threads() -> None:
+    """Python would wait for ever for a thread that a call has left, and the job would keep its place."""
+
+    def end() -> None:
+        time.sleep(_SECONDS_FOR_THREADS)
+        if any(thread.is_alive() and not thread.daemon for thread in threading.enumerate()):
+            os._exit(0)
+
+    for stream in sys.stdout, sys.stderr:
+        stream.flush()
+    threading.Thread(target=end, name="muster-exit", daemon=True).start()
+
+
 def _main() -> None:
     parser = argparse.ArgumentParser(
         "python -m muster.worker",
@@ -120,6 +134,7 @@ def _main() -> None:
         _leave_on_sigterm()
         ending = handler({**given, **options, "restarts_itself": True})
     except RunCancelled:
+        _exit_despite_threads()
         return
     except (MusterError, ValueError) as error:
         print(f"muster.worker: {error}", file=sys.stderr)
@@ -132,6 +147,7 @@ def _main() -> None:
     if ending.get("outdated"):
         seconds = options.get("seconds", float(given.get("seconds", math.inf))) - (time.monotonic() - began)
         _start_again({**options, "seconds": seconds}, folder, environment)
+    _exit_despite_threads()
 
 
 if __name__ == "__main__":

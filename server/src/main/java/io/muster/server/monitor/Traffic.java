@@ -75,8 +75,11 @@ public final class Traffic {
             }
             untilSample = ThreadLocalRandom.current().nextInt(1, 2 * MEAN_SAMPLE_GAP);
             // Waits, and the calls of tasks, take as long as the other parties do, which says nothing of the cluster.
-            boolean waits = BuiltInMethods.isWaitOfAnyType(call.method().toString())
-                    || call.type().toString().equals(TaskCalls.TYPE);
+            String type = call.type().toString();
+            String method = call.method().toString();
+            boolean waits = BuiltInMethods.isWaitOfAnyType(method)
+                    || BuiltInMethods.mayWait(type, method)
+                    || type.equals(TaskCalls.TYPE);
             return waits ? NOT_TIMED : System.nanoTime();
         }
 
