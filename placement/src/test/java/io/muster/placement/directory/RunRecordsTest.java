@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.placement.FakeCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunRecordsTest {
     private static final long SILENCE = RunRecords.CRASHED_AFTER_MILLIS + 1000;
@@ -74,6 +75,16 @@ class RunRecordsTest {
                 .hasSizeBetween((int) fitting - 1, (int) fitting)
                 .startsWith("run-" + fitting + " failed")
                 .doesNotContain("first running", "run-0 failed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "all runs share one bound, and the oldest goes", withExceptions = AssertionError.class)
+    void otherRunsLongErrorsDoNotPushOutARecordOfToday() {
+        note("night", begin("night"), 1, "finished", 1);
+        for (int i = 0; i <= RunRecords.MOST_BYTES / RunRecords.MOST_REPORT_BYTES; i++) {
+            note("run-" + i, begin("run-" + i), 1, "failed", RunRecords.MOST_REPORT_BYTES);
+        }
+        assertThat(states()).contains("night finished");
     }
 
     @Test

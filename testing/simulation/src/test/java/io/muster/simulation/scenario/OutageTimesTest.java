@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.placement.directory.SystemTypes;
+import io.muster.protocol.LeaseCalls;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.state.api.SlowRound;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Across a loss of the majority, rounds take as long as their workers saw, and the nodes that were down are blamed. */
 class OutageTimesTest extends Story {
@@ -151,6 +153,23 @@ class OutageTimesTest extends Story {
             assertThat(round.millis()).isCloseTo(tookMillis, Offset.offset(50L));
             assertThat(round.causes().outageMillis()).isZero();
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a run's line bills by the cluster's time, which has the step",
+            withExceptions = AssertionError.class)
+    void norDoesItCountInARunsWorkerSeconds() {
+        valueOf(worker.callAsync(LeaseCalls.RUN_CALLS, "line", "open", 1, 0, 0, false));
+        Object seat = valueOf(worker.callAsync(LeaseCalls.RUN_CALLS, "line", "acquire", 1));
+        valueOf(worker.callAsync(LeaseCalls.RUN_CALLS, "line", "put", 1, 1, "f", new byte[1]));
+        valueOf(worker.callAsync(LeaseCalls.RUN_CALLS, "line", "next", 1, seat, "ada", -1, true, 0));
+        c.stepWallClock(86_400 * SECOND);
+        world.runFor(3 * SECOND);
+        valueOf(worker.callAsync(LeaseCalls.RUN_CALLS, "line", "release", seat));
+
+        Map<?, ?> status = (Map<?, ?>) valueOf(worker.callAsync(LeaseCalls.RUN_CALLS, "line", "status"));
+        assertThat((Long) status.get("worker_millis")).isLessThan(60_000);
     }
 
     @Test
