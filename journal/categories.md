@@ -1,5 +1,7 @@
 # Categories: one column, ordered by the target
 
+[A later design](categories-by-one-rule.md) has replaced the rules for copies, lone values, weights and many classes.
+
 ## The problem
 
 A column of text was refused. Users replaced it by plain codes, which trees learn slowly, or wrote a second copy of the table with each value's mean target.

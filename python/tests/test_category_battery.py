@@ -26,7 +26,6 @@ SEEDS = 20, 21, 22
 LEAST_LOSS, MOST_LOSS, MOST_LEAK = 0.01, 0.03, 0.06
 OPEN = {
     "values_seen_once_with_latitude": "new values are predicted from the latitudes of the hidden fold",
-    "values_exports": "rows that were nearly all copied, but unevenly, pass for separate observations",
     "menu": "separate observations that are equal in every column pass for copies",
     "ratings": "trees with no limit learn noise from steady ranks, which an encoder's folds blur",
     "ids_oversampled_to_a_balance": "a row's copies vote on it out of bag",

@@ -393,6 +393,15 @@ def test_a_column_with_more_values_than_a_first_count_keeps_is_learnt_as_far_as_
     assert model.score(*customers(values, 20_000)) > 0.85 * kept_share
 
 
+@pytest.mark.xfail(strict=True, reason="a model keeps a bounded number of values")
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_a_column_with_more_values_than_a_model_keeps_is_learnt_in_full(monkeypatch):
+    monkeypatch.setattr(tally, "MOST_VALUES", 1000)
+    monkeypatch.setattr(tally, "MOST_RECOUNTED", 2000)
+    model = RandomForestRegressor(2, max_depth=7, random_state=0).fit(*customers(3000, 30_000))
+    assert model.score(*customers(3000, 20_000)) > 0.85
+
+
 def test_codes_keep_their_ranks_if_they_lose_leading_zeros_or_become_floats():
     codes = [12, 2**60 + 1000, 2**61, 7]
     X = pandas.DataFrame({"code": [f"{code:05}" for code in codes] * 10})

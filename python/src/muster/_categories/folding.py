@@ -49,7 +49,10 @@ def foldings_of(kept: Sequence[Tally], glimpse: Glimpse, categories: Sequence[in
         different < rows and (differ or glimpse.repeats_by_chance(feature, own.counts, rows))
         for feature, own in zip(categories, kept)
     ]
-    by_contents = [glimpse.has_unique_rows(own.counts, rows) and not are_separate[k] for k, own in enumerate(kept)]
+    by_contents = [
+        not is_separate and (glimpse.has_unique_rows(own.counts, rows) or glimpse.rows_differ_finely(feature))
+        for feature, own, is_separate in zip(categories, kept, are_separate)
+    ]
     copies = float((glimpse.sizes**2.0).sum() / glimpse.sizes.sum())
     most_common = int((different if any(by_contents) else rows) // _ROWS_FOR_A_COMMON_VALUE)
     too_few = float(-numpy.sort(-numpy.concatenate([own.counts for own in kept]))[most_common:][:1].sum())
