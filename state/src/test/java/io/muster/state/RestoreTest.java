@@ -1,5 +1,6 @@
 package io.muster.state;
 
+import io.muster.state.snapshot.SnapshotSummary;
 import static io.muster.state.LeaseHolder.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -134,6 +135,19 @@ class RestoreTest {
         Replica restarted = source.restored();
         range(restarted, "pause", 8);
         assertThat(restarted.call(Caller.named("ada", 1).add("n"))).isEqualTo(1L);
+    }
+
+    @Test
+    void theLargestItemIsKnownForEachNamespace() {
+        source.call(Caller.generated(1, 1).in(5).call("queue", "q", "put", new byte[4 << 20]));
+        source.call(Caller.generated(1, 2).in(6).add("n"));
+        SnapshotSummary summary = new SnapshotSummary();
+        GroupState.Snapshot snapshot = source.state.freeze();
+        for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
+            summary.add(chunk);
+        }
+
+        assertThat(summary.largestItems()).containsOnlyKeys(5L);
     }
 
     @Test

@@ -76,9 +76,10 @@ public final class SalvageCommand implements Callable<Integer> {
 
     /** Also leaves out a folder that is given twice. */
     private void checkPaths(Path file) throws IOException {
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
-            throw CommandFailure.refused(
-                    file + " is not a regular file: give the backup to write first, and then the folders");
+        boolean isOutvoted = FileNames.isOutvoted(String.valueOf(file.getFileName()));
+        if (isOutvoted || (Files.exists(file) && !Files.isRegularFile(file))) {
+            throw CommandFailure.refused(file + (isOutvoted ? " is an outvoted replica" : " is not a regular file")
+                    + ": give the backup to write first, and then the folders");
         }
         Path parent = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
         Map<Path, Path> byRealPath = new LinkedHashMap<>();

@@ -217,7 +217,8 @@ public final class Unpacker {
             weigher = builtIn == null ? _ -> 0 : builtIn.create().partWeigher();
             objectGeneration = generation;
             objectName = name;
-            timer = -1;
+            // Only an object with a timer moves to the new clock, and the directory keeps times that need none.
+            timer = slot == Slots.DIRECTORY ? namespaces.clocks.now : -1;
             waiters.clear();
         }
 

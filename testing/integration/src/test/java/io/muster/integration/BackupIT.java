@@ -1,5 +1,6 @@
 package io.muster.integration;
 
+import io.muster.placement.directory.SystemTypes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -258,6 +259,30 @@ class BackupIT {
             assertThat(shell.run("call ledger book add 1 --namespace books").succeeds())
                     .isEqualToIgnoringNewLines("8");
         }
+    }
+
+    @Test
+    void aRestoredRunWasLastHeardOfAtTheBackup() throws Exception {
+        Path runs = folder.resolve("runs.backup");
+        Duration silence = Duration.ofSeconds(3);
+        try (LocalCluster source = LocalCluster.create(folder.resolve("with-run"), 1);
+                Muster muster = source.client().connect()) {
+            long generation = muster.namespaces().create("night").generation();
+            Thread.sleep(silence); // So that its clock is ahead of a new cluster's.
+            onDirectory(muster, SystemTypes.NOTE_RUN, "night", generation, 1, "running", new byte[0]);
+            Thread.sleep(silence.multipliedBy(2));
+            shellOf(source).run("backup", runs).succeeds();
+        }
+        try (LocalCluster fresh = LocalCluster.create(folder.resolve("without-run"), 1);
+                Muster muster = fresh.client().connect()) {
+            shellOf(fresh).run("restore", runs).succeeds();
+            List<?> run = (List<?>) ((List<?>) onDirectory(muster, SystemTypes.RUNS)).getFirst();
+            assertThat((Long) run.getLast()).isGreaterThan(silence.toMillis());
+        }
+    }
+
+    private static Object onDirectory(Muster muster, String method, Object... arguments) {
+        return muster.call(SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, method, arguments);
     }
 
     /** A new generation is a random leap away, so only the saved directory shows which one it counts from. */
