@@ -1,6 +1,5 @@
 package io.muster.state;
 
-import io.muster.state.snapshot.SnapshotSummary;
 import static io.muster.state.LeaseHolder.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -13,6 +12,7 @@ import io.muster.protocol.Status;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
+import io.muster.state.snapshot.SnapshotSummary;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

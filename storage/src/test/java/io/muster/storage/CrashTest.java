@@ -3,6 +3,7 @@ package io.muster.storage;
 import static io.muster.storage.Machine.bytes;
 import static io.muster.storage.Machine.entries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.muster.protocol.Payload;
 import io.muster.storage.Store.Contents;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 @net.jqwik.api.Tag("slow")
@@ -86,6 +88,23 @@ public class CrashTest {
 
         assertThat(contents.damaged()).isFalse();
         assertThat(Model.of(contents)).isIn(allowed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a start writes before it frees anything, and no room is kept for that",
+            withExceptions = AssertionError.class)
+    void aStoreStartsOnADiskWithNoRoomAtAll() {
+        var machine = new Machine(1, 300);
+        machine.start();
+        var workload = new Workload(machine, new Model());
+        workload.run(20);
+        Model expected = workload.settle();
+        machine.disk.setCapacity(machine.disk.usedBytes());
+
+        assertThatCode(() -> assertThat(Model.of(machine.reboot())).isEqualTo(expected))
+                .doesNotThrowAnyException();
+        assertThat(machine.failures).isEmpty();
     }
 
     private static boolean crash(Machine machine) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a class shows before any call is refused at its deploy, and what cannot be sent at its call. */
 @Tag("slow")
@@ -81,6 +82,15 @@ class RulesTest {
             }
             """));
         assertThat(jar.flaws().get("probe")).contains("make it a class");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the rules go by classes and calls, and know no exception for these",
+            withExceptions = AssertionError.class)
+    void emptyListsAndEmptyConstantArraysAreAllowed() throws IOException {
+        String fields = "List<Long> f = Collections.emptyList(); static final long[] NONE = {};";
+        assertThat(new TypeJar(Jars.probe(scratch, fields + ADDS)).flaws()).isEmpty();
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FiveReplicasTest {
     private static final long MB = 1_000_000;
@@ -117,6 +118,39 @@ class FiveReplicasTest {
         IdealCluster cluster = withFive(new IdealCluster(Layouts.founded(6, 3)));
         List<Directive> repair = List.of(
                 new Directive(Directive.Kind.INTEND, 0, List.of(0, 1, 2)), Directive.of(Directive.Kind.START, 0));
+        cluster.edit(edit -> edit.follow(cluster.map.version(), repair));
+        GroupPlacement repaired = cluster.map.group(0);
+        cluster.edit(edit -> edit.report(0, repaired.end(), repaired.planVersion()));
+
+        cluster.settle();
+
+        assertPlaced(cluster.map, 5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a second replica on a machine costs more than a third in a zone",
+            withExceptions = AssertionError.class)
+    void zonesWithFewMachinesLeaveNoOtherZoneAMajority() {
+        List<Member> members = IntStream.range(0, 9)
+                .mapToObj(id ->
+                        Member.of(id, "host-" + id, "", "", "zone-" + id / 3, "machine-" + (id < 3 ? id : id / 3 * 3)))
+                .toList();
+
+        assertPlaced(withFive(new IdealCluster(Genesis.plan("test", members))).map, 5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a group that has reached its target is planned again only if that has the wrong size",
+            withExceptions = AssertionError.class)
+    void aRepairThatWasCutShortGoesOnUntilNoDeadNodeIsLeft() {
+        IdealCluster cluster = withFive(new IdealCluster(Layouts.founded(9, 3)));
+        List<Integer> before = cluster.map.group(0).target();
+        cluster.giveUp(before.getFirst());
+        cluster.settle();
+        List<Directive> repair =
+                List.of(new Directive(Directive.Kind.INTEND, 0, before), Directive.of(Directive.Kind.START, 0));
         cluster.edit(edit -> edit.follow(cluster.map.version(), repair));
         GroupPlacement repaired = cluster.map.group(0);
         cluster.edit(edit -> edit.report(0, repaired.end(), repaired.planVersion()));

@@ -3,11 +3,13 @@ package io.muster.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.cli.common.Json;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The alert rules and the dashboard that the archive ships, as Prometheus reads them. */
 class AlertRulesIT {
@@ -19,6 +21,27 @@ class AlertRulesIT {
         Tools.require("promtool", "--version");
         assertThat(Manual.run("promtool", "test", "rules", "src/test/resources/alerts-test.yml"))
                 .contains("SUCCESS");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the rule that pages needs a surviving replica to report itself",
+            withExceptions = AssertionError.class)
+    void somebodyIsPagedWhenAllNodesAreDead(@TempDir Path scratch) throws Exception {
+        Tools.require("promtool", "--version");
+        Path test = Files.writeString(scratch.resolve("test.yml"), """
+                rule_files: [%s]
+                tests:
+                  - interval: 1m
+                    input_series: [{series: 'up{job="muster", instance="a"}', values: 1 0x10}]
+                    promql_expr_test:
+                      - eval_time: 10m
+                        expr: clamp_max(count(ALERTS{alertstate="firing", severity="page"}), 1)
+                        exp_samples: [{labels: '{}', value: 1}]
+                """.formatted(
+                        ALERTS.toAbsolutePath().normalize()));
+
+        assertThat(Manual.run("promtool", "test", "rules", test.toString())).contains("SUCCESS");
     }
 
     @Test

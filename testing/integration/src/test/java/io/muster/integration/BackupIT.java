@@ -1,6 +1,5 @@
 package io.muster.integration;
 
-import io.muster.placement.directory.SystemTypes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.client.NamespaceLimits;
 import io.muster.integration.UserJars.Ledger;
+import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteWriter;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;

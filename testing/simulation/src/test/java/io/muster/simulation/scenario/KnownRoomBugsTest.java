@@ -1,0 +1,63 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.Muster;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Setup;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Calls that take room which nothing has granted them. */
+class KnownRoomBugsTest extends Story {
+    private static final long LIMIT_BYTES = 4 << 20;
+
+    private final Muster muster = clientOf(a).muster();
+
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(1, 3).stateBytes(LIMIT_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a queue's only loan passes however full the node is, and its items are charged afterwards",
+            withExceptions = AssertionError.class)
+    void leasesOnManyQueuesKeepANodeNearItsLimit() {
+        List<Integer> items = IntStream.range(0, 2000).boxed().toList();
+        int queues = 0;
+        while (bytesOn(a) < LIMIT_BYTES * 3 / 4) {
+            valueOf(muster.queue("queue-" + queues++).putAllAsync(items));
+        }
+
+        for (int queue = 0; queue < queues; queue++) {
+            resultOf(send(muster.awaitAsync("queue", "queue-" + queue, "receive-many", items.size())));
+        }
+
+        assertThat(bytesOn(a)).isLessThan(LIMIT_BYTES * 14 / 10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "waiters count against a quota, but are let in past it",
+            withExceptions = AssertionError.class)
+    void waitersDoNotKeepOutThePutThatWouldReleaseOne() {
+        String token = valueOf(muster.namespaces().createAsync("small", Duration.ofHours(1), 1 << 20))
+                .token();
+        Muster takers = cluster.connect("takers", cluster.builder().namespace(token), null)
+                .muster();
+        IntStream.range(0, 6000).forEach(_ -> send(takers.queue("jobs").takeAsync()));
+        world.runFor(3 * SECOND);
+
+        assertThat(resultOf(send(takers.queue("jobs").putAsync(1))).isOk()).isTrue();
+    }
+
+    private Answer send(CompletableFuture<?> call) {
+        return cluster.liveClients().getFirst().follow(call);
+    }
+}
