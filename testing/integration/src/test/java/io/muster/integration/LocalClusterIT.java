@@ -88,7 +88,8 @@ class LocalClusterIT extends LocalClusterFixture {
         cluster.stop();
         Map<Path, String> before = contentsOf(survivor);
         shell.run("salvage", survivor, cluster.node(0).data()).fails(1, "the backup to write first");
-        shell.run("salvage", scratch.resolve("outvoted-snapshot-0-0123456789abcdef"), survivor).fails(1, "the backup to write first");
+        shell.run("salvage", scratch.resolve("outvoted-snapshot-0-0123456789abcdef"), survivor)
+                .fails(1, "the backup to write first");
         shell.run("salvage", survivor.resolve("file"), survivor).fails(1, "must stay as it is");
         shell.run("salvage", file, survivor.getParent()).fails(1, "not a node's data folder");
         shell.run("salvage", file, cluster.node(0).data()).fails(1, "no folder holds any data");
