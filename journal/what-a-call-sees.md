@@ -21,9 +21,10 @@ An independent test ran ordinary programs under `run.executor` and under `Proces
 - The command line is not in a call's digest, or a restart with `--resume` would reuse nothing. The worker's `sys.argv` notes whether anything has read past the program's name, and only then does an outcome depend on it.
 - Assignments to modules' variables travel in each call, since a loop may change them for each. As each of the program's own modules has been imported, its variables are noted, and whatever differs later has been assigned.
   An object in the importing frame's variables tells when that frame ends, without a wrapper that would shift warnings. A worker imports each module with the values that the driver's import of it saw, so `from config import RATE` gives the same in both.
+- Small dicts, lists and sets of plain data are copied at the import too, and a worker changes its own in place. One that the module's functions may change counts as a cache, and stays behind.
 - A variable stays behind if the code suggests that each process builds it for itself: a function that is more than a setter assigns it with `global`, a function tests it and then assigns it, or it is assigned beside a value that cannot travel.
 
 ## What still stays behind
 
-A change inside a module's dict or object cannot be told from the filling of a cache, and to see it at all would take a deep copy of every module's data at its import, in every program that imports `muster`.
-Replaced functions and libraries' options are not looked at either. The manual lists what a call sees, and `test_a_change_inside_a_modules_dict_reaches_calls` is expected to fail.
+A change inside a module's class, object or large container is not seen. That would take a deep copy of every module's data at its import, in every program that imports `muster`.
+Replaced functions and libraries' options are not looked at either. The manual lists what a call sees, and `test_a_change_inside_a_modules_object_reaches_calls` is expected to fail.

@@ -190,14 +190,31 @@ def test_a_later_driver_may_use_a_set_that_has_a_job_or_no_task_done(name):
         assert night.client.counter("others done").get() == 4
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a change inside a module's dict from the filling of a cache")
-def test_a_change_inside_a_modules_dict_reaches_calls(name, tmp_path, monkeypatch):
-    (tmp_path / "options.py").write_text("RATES = {'oak': 1}")
+@pytest.mark.xfail(strict=True, reason="nothing notes what a module's objects held at its import")
+def test_a_change_inside_a_modules_object_reaches_calls(name, tmp_path, monkeypatch):
+    (tmp_path / "options.py").write_text("class Rates: oak = 1")
     monkeypatch.chdir(tmp_path)
     driver = f"""
 import muster, options
-options.RATES["oak"] = 2
+options.Rates.oak = 2
 with muster.Run({name!r}, 1) as run:
-    print(run.executor.submit(lambda: options.RATES["oak"]).result())
+    print(run.executor.submit(lambda: options.Rates.oak).result())
 """
     assert output_of(python("-B", "-c", driver)) == "2\n"
+
+
+LEAVES = """
+import atexit, sys, time, muster, muster.worker
+def late():
+    time.sleep(0.2)
+    return bytes(20_000_000)
+launch = lambda event: muster.worker.handler({**event, "idle": 0.3})
+run = muster.Run(sys.argv[1], 1, launch=launch if sys.argv[2] == "launched" else None)
+run.executor.submit(late).add_done_callback(lambda future: print(len(future.result())))
+atexit.register(print, "cleaned up")
+"""
+
+
+@pytest.mark.parametrize("workers", ["local", "launched"])
+def test_a_program_that_ends_still_launches_workers_fetches_results_and_calls_back(name, workers):
+    assert output_of(python("-c", LEAVES, name, workers)) == "20000000\ncleaned up\n"

@@ -13,11 +13,24 @@ from contextlib import suppress
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
-from .._module_variables import assigned, assigned_before, data_in, first_values, on_import
+from .._module_variables import (
+    are_equal,
+    assigned,
+    assigned_before,
+    data_in,
+    first_contents,
+    first_values,
+    is_changed_in_place,
+    on_import,
+    plain_copy,
+)
 from .own_state import OwnState
 
 _MOST_BYTES = 16 << 10
 _ABSENT = object()
+#: Comes before the pickle of a container that keeps its identity, since others may refer to it.
+_IN_PLACE = b"+"
+_IS_STATE = "it seems to be state that each process builds for itself"
 _OF_DECIMALS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
 
 #: A module's name and a variable's.
@@ -33,6 +46,9 @@ class _Look(NamedTuple):
     tables: list[dict[str, Any]]
     names: list[str]
     ids: list[int]
+    #: The containers that are as their imports left them, and the copies that show it.
+    containers: list[object]
+    copies: list[object]
     present: dict[Key, object]
     at_imports: Values
 
@@ -41,6 +57,7 @@ class _Look(NamedTuple):
             len(first_values) == len(self.modules)
             and list(map(len, self.modules)) == self.lengths
             and list(map(id, map(dict.get, self.tables, self.names))) == self.ids
+            and are_equal(self.containers, self.copies)
         )
 
 
@@ -48,8 +65,10 @@ class Assignments:
     """The driver's side."""
 
     def __init__(self) -> None:
-        self._look = _Look([], [], [], [], [], {}, {})
+        self._look = _Look([], [], [], [], [], [], [], {}, {})
         self._states: dict[str, OwnState] = {}
+        #: The containers that stay behind, or travel under another module's name for them.
+        self._passed_over: set[Key] = set()
         self._reported: set[Key] = set()
 
     def packed(self) -> bytes:
@@ -70,27 +89,45 @@ class Assignments:
             if module not in self._states or name not in self._states[module].names
         ]
         lengths, found = list(map(len, modules.values())), assigned()
+        contents = {(module, name): pair for module in modules for name, pair in first_contents.get(module, {}).items()}
+        self._judge_containers({key: value for key, value in found.items() if is_changed_in_place(*key, value)})
+        same = [pair for key, pair in contents.items() if key not in self._passed_over and are_equal(*pair)]
+        containers, copies = [container for container, _ in same], [copy for _, copy in same]
         present = {key: found[key] for key, _ in self._pickles(found)}
         earlier = {module: dict(self._pickles(assigned_before.get(module, {}))) for module in modules}
         at_imports = earlier if present or any(earlier.values()) else {}
         tables, names, ids = ([place[index] for place in places] for index in range(3))
-        return _Look(list(modules.values()), lengths, tables, names, ids, present, at_imports)  # type: ignore[arg-type]
+        return _Look(list(modules.values()), lengths, tables, names, ids, containers, copies, present, at_imports)  # type: ignore[arg-type]
+
+    def _judge_containers(self, changed: dict[Key, object]) -> None:
+        """The first module to have a container is the one that made it."""
+        own = {id(value) for (module, name), value in changed.items() if name in self._state_of(module).containers}
+        firsts = {id(value): key for key, value in reversed(changed.items())}
+        for key, value in changed.items():
+            is_first, is_plain = firsts[id(value)] == key, plain_copy(value) is not ...
+            if not (is_first and is_plain) or id(value) in own:
+                self._passed_over.add(key)
+                if is_first and is_plain and not key[1].startswith("_"):
+                    self._report(key, _IS_STATE)
 
     def _pickles(self, values: dict[Key, object]) -> Iterator[tuple[Key, bytes]]:
         pickles = {}
         for key, value in values.items():
             module, name = key
-            state = self._states.get(module) or self._states.setdefault(module, OwnState(module))
-            if value is not ... and name not in state.names:
+            state = self._state_of(module)
+            if value is not ... and name not in state.names and key not in self._passed_over:
                 pickles[key] = _small_pickle(value)
                 if not pickles[key]:
                     state.note_left_out(name)
                     self._report(key, "it is large, cannot be pickled, or has a class of the script's")
         for key in values:
             if key[1] not in self._states[key[0]].names and pickles.get(key):
-                yield key, pickles[key]
-            elif values[key] is not ... and not key[1].startswith("_"):
-                self._report(key, "it seems to be state that each process builds for itself")
+                yield key, _IN_PLACE * _has_first_container(*key) + pickles[key]
+            elif values[key] is not ... and not key[1].startswith("_") and key not in self._passed_over:
+                self._report(key, _IS_STATE)
+
+    def _state_of(self, module: str) -> OwnState:
+        return self._states.get(module) or self._states.setdefault(module, OwnState(module))
 
     def _report(self, key: Key, reason: str) -> None:
         if key not in self._reported:
@@ -98,6 +135,11 @@ class Assignments:
             advice = "If they need it, pass it as an argument, or set it in each call"
             message = "The driver has changed %s.%s, which its calls will not see, since %s. %s"
             logging.getLogger("muster").warning(message, *key, reason, advice)
+
+
+def _has_first_container(module: str, name: str) -> bool:
+    container, _ = first_contents.get(module, {}).get(name, (_ABSENT, None))
+    return first_values.get(module, ({}, {}))[0].get(name) is container
 
 
 def _small_pickle(value: object) -> bytes:
@@ -156,18 +198,29 @@ class Assigner:
         wanted = self._values.get(importing if importing in self._values else None, {})
         try:
             self._is_assigning = True
-            for module, name in self._assigned.keys() - wanted.keys():
-                variables, (_, own) = first_values.get(module, ({}, {}))[0], self._assigned.pop((module, name))
-                variables.pop(name, None) if own is _ABSENT else variables.update({name: own})
-            for (module, name), pickled in wanted.items():
-                variables = first_values.get(module, ({}, {}))[0]
-                had, own = self._assigned.get((module, name), (b"", variables.get(name, _ABSENT)))
-                if variables and had != pickled:
-                    variables[name] = pickle.loads(pickled)
-                    self._assigned[module, name] = pickled, own
+            for key in [key for key, (pickled, _) in self._assigned.items() if wanted.get(key) != pickled]:
+                _put(key, *self._assigned.pop(key))
+            for key, pickled in wanted.items():
+                if key[0] in first_values and key not in self._assigned:
+                    self._assigned[key] = pickled, _put(key, pickled, pickle.loads(pickled.removeprefix(_IN_PLACE)))
         finally:
             self._is_assigning = False
 
     def _follow(self, importing: str | None) -> None:
         with suppress(Exception):  # It is met again before the call has an outcome.
             self.assign(importing)
+
+
+def _put(key: Key, pickled: bytes, value: Any) -> object:
+    """Returns what would put the variable back as it was."""
+    variables, name = first_values.get(key[0], ({}, {}))[0], key[1]
+    earlier = variables.get(name, _ABSENT)
+    if pickled.startswith(_IN_PLACE) and type(earlier) is type(value):
+        container, earlier = earlier, earlier.copy()
+        container.clear()
+        container.extend(value) if type(value) is list else container.update(value)
+    elif value is _ABSENT:
+        variables.pop(name, None)
+    else:
+        variables[name] = value
+    return earlier

@@ -140,8 +140,11 @@ class Executor(concurrent.futures.Executor):
             for future in reversed(futures):
                 future.cancel()
         if wait:
-            self._ledger.wait_until_empty()
-            self._callbacks.join()
+            self._wait()
+
+    def _wait(self) -> None:
+        self._ledger.wait_until_empty()
+        self._callbacks.join()
 
     def _pickle(self, call: tuple[Any, ...], access_by_size: Callable[[int], Access] | None = None) -> Pickle:
         self._require_own_process()

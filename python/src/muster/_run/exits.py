@@ -5,6 +5,7 @@ from __future__ import annotations
 import dis
 import sys
 import threading
+from contextlib import suppress
 from functools import wraps
 from types import CodeType, FrameType
 from typing import Any, Callable, NoReturn
@@ -38,7 +39,8 @@ class ExitWatch:
     """
 
     def __init__(self) -> None:
-        self._runs: set[int] = set()
+        #: By each run's id, what it does once the program's main thread has ended.
+        self._runs: dict[int, Callable[[], None]] = {}
         self._lock = threading.RLock()
         self._tool: int | None = None
         self._outermost: CodeType | None = None
@@ -55,9 +57,9 @@ class ExitWatch:
             return None if last.startswith("RETURN_") else SystemExit(_UNKNOWN_STATUS)
         return known
 
-    def begin_for(self, run: object) -> None:
+    def begin_for(self, run: object, on_end: Callable[[], None]) -> None:
         with self._lock:
-            self._runs.add(id(run))
+            self._runs[id(run)] = on_end
             if self._tool is not None or self._plain_exit is not None:
                 return
             frame = sys._current_frames().get(threading.main_thread().ident or 0)
@@ -74,7 +76,7 @@ class ExitWatch:
 
     def end_for(self, run: object) -> None:
         with self._lock:
-            self._runs.discard(id(run))
+            self._runs.pop(id(run), None)
             if not self._runs and self._tool is not None:
                 _monitoring.set_events(self._tool, 0)
                 _monitoring.free_tool_id(self._tool)
@@ -83,6 +85,10 @@ class ExitWatch:
                 if getattr(sys.exit, "__wrapped__", None) is plain:  # Or the program has put its own there.
                     vars(sys)["exit"] = plain
                 self._plain_exit = self._frame = None
+
+    def tell_of_end(self) -> None:
+        for on_end in list(self._runs.values()):
+            on_end()
 
     def _marking(self, plain: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
         @wraps(plain)
@@ -105,3 +111,6 @@ class ExitWatch:
 
 
 exit_watch = ExitWatch()
+# As the standard executors do: this comes before the functions of `atexit`, which may delete the calls' files.
+with suppress(RuntimeError):  # The main thread has ended already.
+    threading._register_atexit(exit_watch.tell_of_end)  # type: ignore[attr-defined]

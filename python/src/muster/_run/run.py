@@ -156,7 +156,7 @@ class Run:
         self._has_joblib = "joblib" in sys.modules or find_spec("joblib") is not None
         self._offer_to_joblib()
         atexit.register(self._end_with_program)
-        exit_watch.begin_for(self)
+        exit_watch.begin_for(self, self._await_calls)
 
     @property
     def event(self) -> Event:
@@ -245,17 +245,20 @@ class Run:
         last = last_of_generation(self._driver)
         return drivers.compare_and_set(self._driver, last + 1) or drivers.get() > last
 
+    def _await_calls(self) -> None:
+        """As with any executor, a program does not end before its calls, unless it has failed."""
+        if self._pid == os.getpid() and not _is_failure(exit_watch.error()):
+            try:
+                self.executor._wait()
+            except BaseException as interruption:
+                self.executor._end(interruption)
+
     def _end_with_program(self) -> None:
-        """As with any executor, a program that never closes its run and has not failed waits for its calls."""
+        """A program that never closes its run has still not failed, unless an exception has ended it."""
         if self._pid != os.getpid():
             return
-        error = exit_watch.error() if _is_failure(exit_watch.error()) else None
-        try:
-            if error is None:
-                self.executor.shutdown()
-                error = self.executor._dropped_by
-        except BaseException as interruption:
-            error = interruption
+        self._await_calls()  # Its other threads may have submitted more.
+        error = exit_watch.error() if _is_failure(exit_watch.error()) else self.executor._dropped_by
         self.executor._reuse.report()
         self._record.end("finished" if error is None else "failed", error)
         if error is None:
