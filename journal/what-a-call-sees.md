@@ -28,3 +28,19 @@ An independent test ran ordinary programs under `run.executor` and under `Proces
 
 A change inside a module's class, object or large container is not seen. That would take a deep copy of every module's data at its import, in every program that imports `muster`.
 Replaced functions and libraries' options are not looked at either. The manual lists what a call sees, and `test_a_change_inside_a_modules_object_reaches_calls` is expected to fail.
+
+## Cost
+
+The old and the new code took turns, three times each, on three cores of a busy machine. The first three rows are from `python/bench/executor.py --workers 8 --count 20000`.
+The others are from a driver that has imported 200 modules of its own with 2,200 variables in all, and maps 20,000 empty calls over two workers.
+
+| | Before | After |
+|---|---|---|
+| Empty calls a second, by `submit` | 11,700-13,500 | 11,300-11,700 |
+| The driver's CPU for each, µs | 50-54 | 57-60 |
+| The workers' CPU for each, µs | 44-46 | 54-56 |
+| With those modules, calls a second | 9,500-9,700 | 3,800-4,100 |
+| The driver's CPU for each, µs | 81-86 | 206-223 |
+| CPU to import one such module, µs | 180-283 | 732-1,026 |
+
+Each `submit` looks at every such variable, since Python tells nobody of an assignment to a module. Comparing their `id`s took 276-319 µs for each call, so small values are now held and compared by identity.

@@ -7,7 +7,7 @@
 **Cause.** A local worker took the folder that it started in for the driver's first. Slurm's workers never followed the driver.
 
 **Fix.** The call's setting names the folder, and a worker whose event says `follows` always enters it. `are_first_folders` is gone. Three relatives went with it: a call that changed its folder moved the worker's later calls,
-a driver in a deleted folder left its calls in the last one, and a launched worker's stand-in started wherever the call had moved. On Slurm the folder is now part of a call's digest.
+a driver in a deleted folder left its calls in the last one, and a launched worker's stand-in started wherever the call had moved. A worker that a launcher of the user's starts in the driver's own folder follows it too. On Slurm the folder is now part of a call's digest.
 
 **Cost.** One `stat` for each call.
 

@@ -52,12 +52,14 @@ def test_a_drawn_program_prints_what_it_prints_with_a_process_pool(name, tmp_pat
     assert runs[-1] == "last"
 
 
-def test_a_worker_that_starts_while_its_driver_is_elsewhere_follows_it_back(name, tmp_path, monkeypatch):
+@pytest.mark.parametrize("launch", [None, as_process])
+def test_a_worker_that_starts_while_its_driver_is_elsewhere_follows_it_back(name, tmp_path, monkeypatch, launch):
     (tmp_path / "other").mkdir()
     monkeypatch.chdir(tmp_path)
-    with muster.Run(name, 1) as night:
+    with muster.Run(name, 1, launch=launch) as night:
         os.chdir("other")
-        os.kill(night.executor.submit(os.getpid).result(), 9)
+        if launch is None:  # A launched one starts only with the first call.
+            os.kill(night.executor.submit(os.getpid).result(), 9)
         assert night.executor.submit(os.getcwd).result() == str(tmp_path / "other")
         os.chdir(tmp_path)
         assert night.executor.submit(os.getcwd).result() == str(tmp_path)

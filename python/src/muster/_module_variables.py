@@ -48,7 +48,7 @@ def note(name: str, module: object) -> None:
         data = data_in(vars(module))
         copies = [(key, value, plain_copy(value)) for key, value in data if type(value) in (dict, list, set)]
         first_contents[name] = {key: (value, copy) for key, value, copy in copies if copy is not ...}
-        first_values[name] = vars(module), {key: (id(value), _kept(value)) for key, value in data}
+        first_values[name] = vars(module), {key: (id(value), kept(value)) for key, value in data}
 
 
 def data_in(variables: dict[str, Any]) -> list[tuple[str, object]]:
@@ -103,10 +103,10 @@ def plain_copy(value: object) -> object:
 
 
 def _as_it_is(value: object) -> object:
-    return plain_copy(value) if type(value) in (dict, list, set) else _kept(value)
+    return plain_copy(value) if type(value) in (dict, list, set) else kept(value)
 
 
-def _kept(value: object) -> object:
+def kept(value: object) -> object:
     """An ellipsis stands for one that may be large."""
     is_small = type(value).__module__ in ("builtins", "pathlib", "decimal") and sys.getsizeof(value) < _MOST_KEPT_BYTES
     return value if is_small else ...

@@ -22,7 +22,18 @@ sys.path[:] = os.environ.pop("{_PATH}").split(os.pathsep)
 import runpy
 runpy.run_module(sys.argv.pop(1), run_name="__main__", alter_sys=True)"""
 #: The keys that mean nothing to a client.
-_OF_WORKER = "namespace", "nodes", "known_nodes", "driver", "workers", "ticket", "idle", "seconds", "follows"
+_OF_WORKER = (
+    "namespace",
+    "nodes",
+    "known_nodes",
+    "driver",
+    "workers",
+    "ticket",
+    "idle",
+    "seconds",
+    "follows",
+    "drivers_folder",
+)
 
 
 def variables_of(event: Event) -> dict[str, str]:

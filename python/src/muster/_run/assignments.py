@@ -10,8 +10,9 @@ import pickle
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from operator import is_
 from types import SimpleNamespace
-from typing import Any, NamedTuple
+from typing import Any
 
 from .._module_variables import (
     are_equal,
@@ -21,6 +22,7 @@ from .._module_variables import (
     first_contents,
     first_values,
     is_changed_in_place,
+    kept,
     on_import,
     plain_copy,
 )
@@ -39,25 +41,31 @@ Key = tuple[str, str]
 Values = dict[Any, dict[Key, bytes]]
 
 
-class _Look(NamedTuple):
-    #: Comparing these with the modules runs no Python code for each variable.
-    modules: list[dict[str, Any]]
-    lengths: list[int]
-    tables: list[dict[str, Any]]
-    names: list[str]
-    ids: list[int]
-    #: The containers that are as their imports left them, and the copies that show it.
-    containers: list[object]
-    copies: list[object]
-    present: dict[Key, object]
-    at_imports: Values
+class _Look:
+    """What the modules held. Comparing that with them runs no Python code for each variable."""
+
+    def __init__(self, places: list[tuple[dict[str, Any], list[str]]], contents: list[tuple[object, object]]) -> None:
+        """Each place is a module's variables and the names to watch. `contents` pairs containers with their copies."""
+        self._modules = [variables for variables, _ in places]
+        self._lengths = list(map(len, self._modules))
+        found = [(variables, name, variables.get(name)) for variables, names in places for name in names]
+        small: list[Any] = [each for each in found if kept(each[2]) is not ...]
+        large: list[Any] = [(variables, name, id(value)) for variables, name, value in found if kept(value) is ...]
+        #: Only the ids of large values, which the program may want to free.
+        self._small, self._large = ([[each[index] for each in part] for index in range(3)] for part in (small, large))
+        self._containers, self._copies = [each[0] for each in contents], [each[1] for each in contents]
+        self.present: dict[Key, object] = {}
+        self.at_imports: Values = {}
 
     def is_current(self) -> bool:
-        return (
-            len(first_values) == len(self.modules)
-            and list(map(len, self.modules)) == self.lengths
-            and list(map(id, map(dict.get, self.tables, self.names))) == self.ids
-            and are_equal(self.containers, self.copies)
+        if len(first_values) != len(self._modules):
+            return False
+        (tables, names, values), (other_tables, other_names, ids) = self._small, self._large
+        return not first_values or (
+            list(map(len, self._modules)) == self._lengths
+            and all(map(is_, map(dict.get, tables, names), values))
+            and list(map(id, map(dict.get, other_tables, other_names))) == ids
+            and are_equal(self._containers, self._copies)
         )
 
 
@@ -65,7 +73,7 @@ class Assignments:
     """The driver's side."""
 
     def __init__(self) -> None:
-        self._look = _Look([], [], [], [], [], [], [], {}, {})
+        self._look = _Look([], [])
         self._states: dict[str, OwnState] = {}
         #: The containers that stay behind, or travel under another module's name for them.
         self._passed_over: set[Key] = set()
@@ -81,23 +89,25 @@ class Assignments:
         return pickle.dumps(({**look.at_imports, None: dict(self._pickles(look.present))}, decimals), 5)
 
     def _look_again(self) -> _Look:
+        """The look is taken first, so that what another thread assigns meanwhile outdates it."""
         modules = {module: variables for module, (variables, _) in list(first_values.items())}
-        places = [
-            (variables, name, id(value))
-            for module, variables in modules.items()
-            for name, value in data_in(variables)
-            if module not in self._states or name not in self._states[module].names
+        contents = [
+            ((module, name), pair) for module in modules for name, pair in first_contents.get(module, {}).items()
         ]
-        lengths, found = list(map(len, modules.values())), assigned()
-        contents = {(module, name): pair for module in modules for name, pair in first_contents.get(module, {}).items()}
+        look = _Look(
+            [(variables, self._watched_in(module, variables)) for module, variables in modules.items()],
+            [pair for key, pair in contents if key not in self._passed_over and are_equal(*pair)],
+        )
+        found = assigned()
         self._judge_containers({key: value for key, value in found.items() if is_changed_in_place(*key, value)})
-        same = [pair for key, pair in contents.items() if key not in self._passed_over and are_equal(*pair)]
-        containers, copies = [container for container, _ in same], [copy for _, copy in same]
-        present = {key: found[key] for key, _ in self._pickles(found)}
+        look.present = {key: found[key] for key, _ in self._pickles(found)}
         earlier = {module: dict(self._pickles(assigned_before.get(module, {}))) for module in modules}
-        at_imports = earlier if present or any(earlier.values()) else {}
-        tables, names, ids = ([place[index] for place in places] for index in range(3))
-        return _Look(list(modules.values()), lengths, tables, names, ids, containers, copies, present, at_imports)  # type: ignore[arg-type]
+        look.at_imports = earlier if look.present or any(earlier.values()) else {}
+        return look
+
+    def _watched_in(self, module: str, variables: dict[str, Any]) -> list[str]:
+        own = self._states[module].names if module in self._states else ()
+        return [name for name, _ in data_in(variables) if name not in own]
 
     def _judge_containers(self, changed: dict[Key, object]) -> None:
         """The first module to have a container is the one that made it."""

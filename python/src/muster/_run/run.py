@@ -34,6 +34,7 @@ from .exits import exit_watch
 from .messages import Setting
 from .pickling import LARGE_BYTES, Shared, SharedPickler
 from .storage import folder_in
+from .surroundings import name_of_present_folder
 
 _WEEK_SECONDS = 7 * 24 * 3600
 _LONGEST_LIMIT_SECONDS = 1e9
@@ -364,6 +365,7 @@ def _event_for(client: Client, namespace: Namespace, is_local: bool = False) -> 
     driver = client._session.driver()
     settings = driver.engine.settings
     event = {"cluster": ",".join(settings.addresses), "nodes": settings.nodes, "namespace": namespace.token}
+    event["drivers_folder"] = name_of_present_folder()
     if driver.engine.home.learned.nodes:
         event["known_nodes"] = ",".join(driver.engine.home.learned.nodes)
     if driver.tls is not None:

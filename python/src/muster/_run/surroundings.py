@@ -83,10 +83,12 @@ class Surroundings:
     """One worker's. Its event's `follows` names what the worker shares with its driver: `folder`, `path` or both."""
 
     def __init__(self, event: Mapping[str, Any]) -> None:
-        self._follows = event.get("follows", "").split()
         self._variables_file = int(event.get("variables_file", -1))
         #: Workers on other threads share their process with a program of the user's.
         self._owns_process = threading.current_thread() is threading.main_thread()
+        # A launcher on the driver's machine passes on whichever folder the driver is in just then.
+        has_inherited = self._owns_process and event.get("drivers_folder") == name_of_present_folder()
+        self._follows = event.get("follows", "folder" * has_inherited).split()
         self._setting: Setting | None = None
         self._path = current_folders()[1:]
         #: The device and the inode of the folder that it entered last, unless that was gone.
@@ -110,6 +112,9 @@ class Surroundings:
         self._set_variables({**setting.client_variables, **changed})
         list.__setitem__(self._command_line, slice(None), setting.command_line)
         sys.argv = self._command_line
+
+    def follows(self) -> str:
+        return " ".join(self._follows)
 
     def assign(self, assignments: bytes) -> None:
         if self._owns_process:
@@ -146,6 +151,10 @@ class Surroundings:
         for name, value in {**own, **variables}.items():
             os.environ.pop(name, None) if value is None else os.environ.update({name: value})
         self._own_variables = {name: own[name] for name in variables}
+
+
+def name_of_present_folder() -> str:
+    return "{}:{}:{}".format(os.uname().nodename, *_present_folder())
 
 
 def _present_folder() -> tuple[int, int]:

@@ -132,7 +132,7 @@ class Watch:
         worker = self._worker
         event = {key: str(value) for key, value in worker.event.items() if value is not None}
         event.update(driver=str(worker.attempts.driver), stands_in_for=str(number), ticket="")
-        event.update(seconds=str(worker.seconds_left()))
+        event.update(follows=worker.surroundings.follows(), seconds=str(worker.seconds_left()))
         with self._changed:
             if not (self._has_ended or self._has_stand_in()):
                 if self._stand_in is not None:
