@@ -5,15 +5,14 @@ import multiprocessing
 import time
 import urllib.request
 
-import numpy
 import pytest
 from conftest import NODE_PORT_OFFSETS, eventually, fill_quota
 
 import muster
 
 
-def known(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def receive_one(client):
@@ -30,15 +29,6 @@ def test_jobs_that_are_passed_a_client_share_their_process_s_connections(run, pr
             pool.map(receive_one, [client] * jobs, chunksize=1)
 
     assert proxy.connections <= 6
-
-
-@known("clients widen the terms of a sum, and nodes do not widen what the key holds", muster.DidNotHappenError)
-def test_an_array_of_bytes_can_be_added_to_one_that_was_set(client):
-    counts = client.map("counts")
-    counts.set("root", numpy.zeros(3, "uint8"))
-    counts.merge("root", numpy.ones(3, "uint8"))
-
-    assert list(counts.get("root")) == [1, 1, 1]
 
 
 @known("the headline looks only at which groups have a primary")

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.Muster;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Setup;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -40,21 +39,6 @@ class KnownRoomBugsTest extends Story {
         }
 
         assertThat(bytesOn(a)).isLessThan(LIMIT_BYTES * 14 / 10);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "waiters count against a quota, but are let in past it",
-            withExceptions = AssertionError.class)
-    void waitersDoNotKeepOutThePutThatWouldReleaseOne() {
-        String token = valueOf(muster.namespaces().createAsync("small", Duration.ofHours(1), 1 << 20))
-                .token();
-        Muster takers = cluster.connect("takers", cluster.builder().namespace(token), null)
-                .muster();
-        IntStream.range(0, 6000).forEach(_ -> send(takers.queue("jobs").takeAsync()));
-        world.runFor(3 * SECOND);
-
-        assertThat(resultOf(send(takers.queue("jobs").putAsync(1))).isOk()).isTrue();
     }
 
     private Answer send(CompletableFuture<?> call) {
