@@ -98,6 +98,9 @@ The last column is of a whole fit in one process, with the table in memory.
 
 Copies that differ in a row number are found in a sample, so a table of about a million rows hides them.
 
+On four sets of seeds, three of them fresh and two for each growth, the study's 80 generated tables were all within the ordinary tolerance but for the latitudes, and for two tables in one set.
+There the slopes of 15 rows leaked just over 0.06, and 500 values that decide a sign lost 0.037. In the second, both forests train on codes drawn by lot, and on seeds 0 to 5 they scored 0.620 and 0.621.
+
 ## What it costs
 
 These are seconds of CPU for a whole fit by levels in one process, three times each and alternately, on a busy machine. The bytes are those of a row's bins.
