@@ -33,3 +33,4 @@ and logs that begin with entries of 0.6.0. `data-0.7.0-clusters` has that commit
 ## Checks on real processes
 
 `outages/rolling-upgrade` passed. The independent test's `rolling_under_load.py` (seed 1, five moves, and a finish that was killed twice) and `upgrade_chain.py` (seed 1) found no difference, with 0.7.0 as the previous release.
+A secured cluster of five replicas was rolled too, with one node taken back. While it was mixed, when all nodes were new and after the raise, a tenant's quota held and a dead client's item came back within 0.3 s.
