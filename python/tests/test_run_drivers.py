@@ -963,6 +963,7 @@ LIVE = "sys.path.insert(0, 'live'); import pricing; time.sleep(0.02)"
         (PLAIN, f"{LIVE}; swap('live', 'old'); os.mkdir('live/logs')", "ImportError"),
         (FUNCTION, f"{LIVE}; swap('live', 'old'); os.mkdir('live/logs')", "ImportError"),
         (FUNCTION, f"{LIVE}; os.mkdir('logs'); os.mkdir('live/logs')", "1"),
+        (FUNCTION, f"{LIVE}; os.mkdir('logs'); os.chmod('live', 0o700); os.chmod('live/data', 0o700)", "1"),
         (PLAIN, "import muster, pricing; run_into(pricing, 'old/pricing.py')", "ImportError"),
         (REPLACED, "import muster, pricing; edit(20)", "ImportError"),
         (REPLACED, "import muster; load('pricing', path); edit(20)", "ImportError"),
@@ -973,7 +974,7 @@ LIVE = "sys.path.insert(0, 'live'); import pricing; time.sleep(0.02)"
 def test_no_edit_is_missed_before_the_program_names_run(name, tmp_path, monkeypatch, source, steps, outcome):
     (tmp_path / "pricing.py").write_text(source)
     for folder, text in ("old", source.replace("1", "300") if source == FUNCTION else "PRICE = 300"), ("live", source):
-        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "data").mkdir(parents=True)
         (tmp_path / folder / "pricing.py").write_text(text)
     monkeypatch.chdir(tmp_path)
     assert output_of(python("-B", "-c", BEFORE_RUN_IS_NAMED, name, steps)).strip() == outcome

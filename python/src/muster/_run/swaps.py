@@ -14,16 +14,24 @@ from .._module_variables import first_values
 
 
 def may_be_swapped(spec: ModuleSpec, since: float) -> bool:
-    """A rename changes the folder's inode and its parent's entries, but so does making a file in each.
+    """A rename changes the folder's inode and its parent's entries, but so may making files in each.
 
-    Only the latter changes the folder's own entries. If both may have happened, the module is compared with its file.
+    If anything in the folder has changed too, the module is compared with its file.
     """
     path = Path(str(spec.origin))
-    folders = [(each.stat(), each.parent.stat()) for each in {*path.parents, *path.resolve().parents}]
-    changed = [own for own, parents in folders if min(own.st_ctime, parents.st_mtime) > since]
-    if any(own.st_ctime_ns != own.st_mtime_ns for own in changed):
+    folders = {*path.parents, *path.resolve().parents}
+    changed = [each for each in folders if min(each.stat().st_ctime, each.parent.stat().st_mtime) > since]
+    if not all(_has_changed_inside(each, since) for each in changed):
         return True
     return bool(changed) and type(spec.loader) is SourceFileLoader and not _is_like_file(path, spec)
+
+
+def _has_changed_inside(folder: Path, since: float) -> bool:
+    """A container's file system also changes a folder's inode when something deep inside it is first written."""
+    try:
+        return folder.stat().st_mtime > since or any(each.lstat().st_ctime > since for each in folder.iterdir())
+    except OSError:
+        return True
 
 
 def _is_like_file(path: Path, spec: ModuleSpec) -> bool:
