@@ -140,6 +140,16 @@ def test_a_driver_with_other_cores_workers_and_memory_keeps_the_finished_trees(
     assert (len(keys), len(set(keys)), grown) == (2, 1, [{}, {}])
 
 
+@pytest.mark.parametrize("seed", [1113, 5977])
+def test_a_total_weight_at_the_boundary_of_a_rounding_gives_one_model(tmp_path, seed):
+    random = numpy.random.default_rng(seed)
+    labels = (random.random(60_000) < random.uniform(0.02, 0.4)).astype(int)
+    frame = pandas.DataFrame({"x": random.normal(size=len(labels)) + labels, "label": labels})
+    model = RandomForestClassifier(1, max_depth=3, class_weight="balanced", random_state=0)
+    expected = nodes_of(model.fit(frame[["x"]], labels))
+    assert nodes_of(model.fit(written(frame, tmp_path / "table", 1, random), "label")) == expected
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_sums_are_exact(seed):
     random = numpy.random.default_rng(seed)
@@ -215,3 +225,12 @@ def test_a_tree_that_draws_no_row_predicts_the_mean(growth, kind):
     assert [own.value.ravel()[-1] for own in empty] == pytest.approx([numpy.average(y, weights=1 + y)] * len(empty))
     assert len(empty) > 5
     assert model.oob_score_ < (0.55 if kind is RandomForestClassifier else 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a doubtful column is judged by each of a few files")
+@pytest.mark.filterwarnings("ignore:the columns")
+def test_small_files_do_not_make_a_feature_look_like_row_numbers(tmp_path):
+    frame = drawn_table(0)[["x", "label"]][:1000].assign(V1=numpy.arange(1000) * 7 % 900)
+    sources = [written(frame, tmp_path / str(count), count, numpy.random.default_rng(0)) for count in (1, 100)]
+    whole, cut = (RandomForestRegressor(1).fit(source, "label").feature_names_in_.tolist() for source in sources)
+    assert whole == cut

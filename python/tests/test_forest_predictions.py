@@ -3,6 +3,7 @@ import os
 import pickle
 import subprocess
 import sys
+from functools import partial
 
 import numpy
 import pandas
@@ -12,7 +13,7 @@ from fitted_models import classifier, regressor, sales
 from numpy.testing import assert_array_equal
 
 from muster._model import forest
-from muster.sklearn import RandomForestClassifier, RandomForestRegressor, load
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _serving, _trees, load
 
 
 def rows(count, seed):
@@ -39,7 +40,8 @@ def test_predictions_and_leaves_are_scikit_learns_bit_for_bit(growth, classes, m
             new[
                 numpy.random.default_rng(len(cells)).integers(len(new), size=len(cells)), tree.tree_.feature[splits]
             ] = cells
-    for model.n_jobs in None, 3:
+    for model.n_jobs, stamped in (None, 0), (None, 10**9), (3, 10**9):  # By the trees themselves, and packed.
+        monkeypatch.setattr(_serving, "_NODES_STAMPED_IN_A_WALK", stamped)
         for given in new, numpy.asfortranarray(new), new[::-2], new[:1], new[:5].tolist():
             for name in {method, "predict", "apply"}:
                 assert_array_equal(getattr(model, name)(given), getattr(plain, name)(given), strict=True)
@@ -128,3 +130,29 @@ def test_bad_rows_are_refused():
             model.predict(bad)
     with pytest.raises(ValueError, match="needs a data frame"):
         copy.copy(classifier()).predict(X[:, :3])
+
+
+@pytest.mark.parametrize("growth", ["trees", "levels"])
+@pytest.mark.parametrize("count", [1, 3000])
+def test_a_change_inside_a_tree_counts_at_once(growth, count):
+    (X, y), new = rows(300, 0), rows(count, 1)[0]
+    model = RandomForestRegressor(3, growth=growth, warm_start=True, random_state=0).fit(X, y)
+    tree = model.estimators_[1]
+    for step in range(6):
+        if step == 3:
+            model.set_params(n_estimators=4).fit(X, y)
+        change = [partial(tree.tree_.value.fill, 7), partial(tree.tree_.threshold.fill, -9), partial(tree.fit, X, -y)]
+        before = model.predict(new).tolist(), model.apply(new).tolist()
+        change[step % 3]()
+        found = model.predict(new).tolist(), model.apply(new).tolist()
+        plain = copy.copy(model)
+        plain.estimators_ = list(_trees.snapshot(model.estimators_))  # The model's own stay unmade.
+        assert before != found == (plain.to_sklearn().predict(new).tolist(), plain.to_sklearn().apply(new).tolist())
+
+
+def test_a_change_through_the_list_from_before_a_warm_start_counts():
+    X, y = rows(300, 0)
+    earlier = (model := RandomForestRegressor(2, warm_start=True).fit(X, y)).estimators_
+    before = model.set_params(n_estimators=3).fit(X, y).predict(X)
+    earlier[0].tree_.value.fill(7)
+    assert before.tolist() != model.predict(X).tolist() == model.to_sklearn().predict(X).tolist()

@@ -6,6 +6,7 @@ import math
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from fractions import Fraction
+from functools import reduce
 from typing import Any, Callable, NamedTuple, TypeVar
 
 from .._categories.texts import Texts
@@ -17,6 +18,7 @@ from .._lake.labels import Labels, classes_of
 from .._run.threads import map_on_threads
 from .categories import Orders, Unranked, hashes_of_texts
 from .compressed import Compressed
+from .counters import Counters
 from .exact import exact_sums
 from .fingerprint import Fingerprint, digest_of
 from .front import key_of
@@ -50,13 +52,15 @@ class Reading(NamedTuple):
 
     def held_at(self, desk: Desk, table: Table) -> tuple[bytes, Fingerprint]:
         """Gives the digest by which the desk holds it if there is room."""
-        fingerprint = Fingerprint.of(self.rows, _hashes_of(table, self.rows, self.texts))
+        texts = zip(map(table.features.index, table.categories), self.texts)
+        fingerprint = Fingerprint.of(self.rows, hashes_of_texts(len(self.rows.targets), texts))
         digest = digest_of(fingerprint, self.labels).encode()
         desk.hold(digest, self, sum(own.nbytes for own in (*self.rows, *self.texts) if own is not None))
         return digest, fingerprint
 
     def found(self, desk: Desk, table: Table, piece: Piece) -> Found:
-        return Found(piece, *self.held_at(desk, table), self.labels, Summary.of(self.rows))
+        summary, counters = Summary.of(self.rows), Counters.of(self.rows.features)
+        return Found(piece, *self.held_at(desk, table), self.labels, summary, counters)
 
 
 class Found(NamedTuple):
@@ -67,6 +71,7 @@ class Found(NamedTuple):
     fingerprint: Fingerprint
     labels: Labels | None
     summary: Summary
+    counters: Counters
 
 
 class _Counted(NamedTuple):
@@ -177,6 +182,7 @@ class Census:
             fingerprints = list(map(Fingerprint.renumbered, fingerprints, numbers))
         self.summary = Summary.together(summaries)
         self.digest = Fingerprint.together(fingerprints).digest(self.summary.feature_count)
+        self.counters = reduce(Counters.followed_by, (each.counters for each in found))
         #: Empty ones keep their places, so that each worker is asked for the bundles that it has read.
         self.bundles: list[FileBundle] = []
         first_row, numbering = 0, iter(numbers)
@@ -240,10 +246,6 @@ class Census:
 def _class_totals(desk: Desk, classes: int, bundle: FileBundle) -> list[Fraction] | None:
     rows = bundle.rows(desk)
     return rows and exact_sums(rows.weights_or_ones(), rows.targets, classes)
-
-
-def _hashes_of(table: Table, rows: Rows, texts: Sequence[Texts]) -> Array:
-    return hashes_of_texts(len(rows.targets), zip(map(table.features.index, table.categories), texts))
 
 
 def _summary(desk: Desk, _terms: None, bundle: FileBundle) -> Summary | None:

@@ -15,6 +15,7 @@ import numpy
 from .._run.threads import map_on_threads
 from .binning import Binned, Binning
 from .recipe import Recipe
+from .repeats import Repeats
 from .rows import THREADS, Array, Lots, Rows, dense, even_slices, part_of, tickets_at, tickets_for
 from .shelf import Parcel, Shelf
 from .staff import Desk, Staff, Stage
@@ -95,9 +96,10 @@ class Front(NamedTuple):
         slices = even_slices(summary.row_count, 1 if summary.is_tiny else min(count, summary.row_count))
         return Front(summary, digest, [HeldBundle(own.start, part_of(rows, own)) for own in slices])
 
-    def survey(self, staff: Staff, recipe: Recipe) -> Survey:
+    def survey(self, staff: Staff, recipe: Recipe, with_repeats: bool) -> Survey:
+        terms = self.summary, recipe, with_repeats
         stage = Stage.over_bundles(
-            self._name("survey"), _survey, (self.summary, recipe), self.bundles, self.seats, then=load_growing_loops
+            self._name("survey"), _survey, terms, self.bundles, self.seats, then=load_growing_loops
         )
         survey: Survey | None = staff.merged(stage, _together)
         assert survey is not None
@@ -128,9 +130,12 @@ def _tickets_of(rows: Rows, first_row: int, table: Summary, recipe: Recipe) -> A
     return tickets_at(first_row, len(rows.targets))
 
 
-def _survey(desk: Desk, terms: tuple[Summary, Recipe], bundle: Bundle) -> Survey | None:
-    (table, recipe), rows = terms, bundle.rows(desk)
-    return rows and Survey.of(rows, _tickets_of(rows, bundle.first_row, table, recipe), table)
+def _survey(desk: Desk, terms: tuple[Summary, Recipe, bool], bundle: Bundle) -> Survey | None:
+    (table, recipe, with_repeats), rows = terms, bundle.rows(desk)
+    if rows is None:
+        return None
+    survey = Survey.of(rows, _tickets_of(rows, bundle.first_row, table, recipe), table)
+    return survey._replace(repeats=Repeats.of(rows)) if with_repeats else survey
 
 
 def _together(surveys: Iterator[Survey | None]) -> Survey | None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, Callable, NamedTuple
+from typing import Any, Callable, NamedTuple, Protocol
 
 import numpy
 
@@ -16,6 +16,19 @@ _BLOCK_BYTES = 512 << 10
 _FEWEST_ROWS_OF_A_BLOCK, _MOST_ROWS_OF_A_BLOCK = 64, 16384
 #: Rows times trees. Fewer take less time than starting a thread does.
 _FEWEST_WALKS_OF_A_THREAD = 20_000
+
+
+class Walkable(Protocol):
+    @property
+    def batch(self) -> int: ...
+
+    @property
+    def tree_count(self) -> int: ...
+
+    @property
+    def width(self) -> int: ...
+
+    def walk(self, matrix: Array, threads: int, totals: Array, leaves: Array) -> None: ...
 
 
 class Grove(NamedTuple):
@@ -56,6 +69,14 @@ class Grove(NamedTuple):
         return Grove(groves[0].batch, *map(numpy.concatenate, list(zip(*groves))[1:]))
 
     @property
+    def tree_count(self) -> int:
+        return len(self.roots)
+
+    @property
+    def width(self) -> int:
+        return int(self.values.shape[1])
+
+    @property
     def nbytes(self) -> int:
         return self.splits.nbytes + self.roots.nbytes + self.values.nbytes + self.numbers.nbytes
 
@@ -92,24 +113,24 @@ def gathered(singles: Iterable[Grove], most_bytes: int) -> Iterator[Grove]:
     yield Grove.joined(waiting)
 
 
-def means_of(groves: Iterable[Grove], matrix_for: Callable[[int], Array], threads: int) -> Array:
+def means_of(groves: Iterable[Walkable], matrix_for: Callable[[int], Array], threads: int) -> Array:
     """For each row, the mean of the trees' values. `matrix_for` gives the rows as a batch's trees take them."""
     totals: Any = None
     trees = 0
     for grove, matrix in _with_matrices(groves, matrix_for):
         if totals is None:
-            totals = numpy.zeros((len(matrix), grove.values.shape[1]))
+            totals = numpy.zeros((len(matrix), grove.width))
         grove.walk(matrix, threads, totals, numpy.empty((0, 0), numpy.intp))
-        trees += len(grove.roots)
+        trees += grove.tree_count
     means: Array = numpy.divide(totals, trees, out=totals)
     return means
 
 
-def leaves_of(groves: Iterable[Grove], matrix_for: Callable[[int], Array], threads: int) -> Array:
+def leaves_of(groves: Iterable[Walkable], matrix_for: Callable[[int], Array], threads: int) -> Array:
     """For each row and tree, the number of the node that the row ends in."""
     found = []
     for grove, matrix in _with_matrices(groves, matrix_for):
-        found.append(numpy.empty((len(grove.roots), len(matrix)), numpy.intp))
+        found.append(numpy.empty((grove.tree_count, len(matrix)), numpy.intp))
         grove.walk(matrix, threads, numpy.empty((0, 0)), found[-1])
     return (found[0] if len(found) == 1 else numpy.concatenate(found)).T
 
@@ -120,7 +141,7 @@ def load_loop() -> None:
     means_of([leaf], lambda _: numpy.zeros((1, 1), numpy.float32), 1)
 
 
-def _with_matrices(groves: Iterable[Grove], matrix_for: Callable[[int], Array]) -> Iterator[tuple[Grove, Array]]:
+def _with_matrices(groves: Iterable[Walkable], matrix_for: Callable[[int], Array]) -> Iterator[tuple[Walkable, Array]]:
     batch = None
     for grove in groves:
         if grove.batch != batch:

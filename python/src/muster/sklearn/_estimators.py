@@ -194,6 +194,7 @@ class _Forest(ScoredOutOfBag, Serving):
                 held, texts = self._validate(earlier, X, decoded(y), decoded(sample_weight), features, exclude)
                 summary = training.hold(held, texts)
             _check_sizes(summary)
+            training.counters().warn(getattr(self, "feature_names_in_", range(summary.feature_count)))
             own_classes = getattr(self, "classes_", None)
             classes: Any = None if own_classes is None else earlier.classes_with(own_classes)
             categories: dict[int, Any] = {}

@@ -8,7 +8,7 @@ import os
 import weakref
 from collections.abc import Sequence
 from functools import partial
-from itertools import groupby
+from itertools import groupby, islice
 from numbers import Integral
 from typing import TYPE_CHECKING, Any, Callable
 
@@ -20,7 +20,7 @@ from sklearn.utils.validation import check_is_fitted, validate_data
 
 from .._forest.rows import Array, even_slices
 from .._model.forest import Batch, Forest, Outline
-from .._model.groves import leaves_of, means_of
+from .._model.groves import Walkable, leaves_of, means_of
 from .._run.run import Run
 from .._run.threads import map_on_threads
 from . import _trees
@@ -31,6 +31,8 @@ if TYPE_CHECKING:
 #: Beside the features, the classes and the trees. JSON must be able to hold them.
 _SAVED = ("growth_", "oob_score_")
 _FEWEST_SPARSE_ROWS_OF_A_THREAD = 1000
+#: In about the time that scikit-learn's own trees lose to packed ones, for each row and tree.
+_NODES_STAMPED_IN_A_WALK = 12
 
 #: Each estimator's forest, and the trees that it was made of. Predicting must not change an estimator.
 _forests: weakref.WeakKeyDictionary[Any, tuple[Any, Forest]] = weakref.WeakKeyDictionary()
@@ -110,8 +112,8 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         return self._walked(means_of, X)
 
     def _walked(self, walk: Callable[..., Array], X: Any) -> Array:
-        forest = self._forest()
-        features, batches = forest.outline.features, forest.outline.batches
+        outline = self._outline()
+        features, batches = outline.features, outline.batches
         if names := names_of(X):
             from .._categories.misses import Noted, warn_of_misses
             from ._frames import for_predicting
@@ -127,7 +129,7 @@ class Serving(BaseEstimator):  # type: ignore[misc]
                 noted.extend((name, batch, own) for name, own in misses.items())
                 return batches[batch].widened(matrix)
 
-            found = walk(forest.held_groves(), matrix_for, self._threads())
+            found = walk(self._groves(len(X), batches), matrix_for, self._threads())
             warn_of_misses(noted)
             return found
         if isinstance(X, (str, os.PathLike)):
@@ -137,7 +139,7 @@ class Serving(BaseEstimator):  # type: ignore[misc]
         if issparse(X):  # Dense rows could be a million times as large.
             return self._walked_sparse(walk, _trees.compressed(X))
         X = validate_data(self, X, reset=False, dtype=numpy.float32, ensure_all_finite="allow-nan")
-        return walk(forest.held_groves(), lambda _: X, self._threads())
+        return walk(self._groves(len(X), batches), lambda _: X, self._threads())
 
     def _walked_sparse(self, walk: Callable[..., Array], X: Any) -> Array:
         """Threads share out the rows. scikit-learn's own would share out the trees, and add them up in any order."""
@@ -150,18 +152,28 @@ class Serving(BaseEstimator):  # type: ignore[misc]
             found = method(X)
         return found.reshape(X.shape[0], -1)
 
-    def _forest(self) -> Forest:
-        """It is made again if `estimators_` has been changed, as it is to try fewer trees."""
+    def _groves(self, row_count: int, batches: Sequence[Batch]) -> Sequence[Walkable]:
+        trees = _trees.snapshot(self.estimators_)
+        if isinstance(trees, list) and row_count * _NODES_STAMPED_IN_A_WALK < trees[0].tree_.node_count:
+            rest = iter(trees)
+            return [_trees.OwnGrove(number, list(islice(rest, own.tree_count))) for number, own in enumerate(batches)]
+        return self._forest().held_groves()
+
+    def _outline(self) -> Outline:
         if "estimators_" not in vars(self):
             check_is_fitted(self, "estimators_")
-        trees = _trees.snapshot(self.estimators_)
-        known, forest = _forests.get(self, (None, None))
         names = getattr(self, "feature_names_in_", None)
         features, classes = None if names is None else names.tolist(), getattr(self, "classes_", None)
-        outline = Outline(self.n_features_in_, features, classes, self._present_batches())
-        if forest is None or known != trees:
+        return Outline(self.n_features_in_, features, classes, self._present_batches())
+
+    def _forest(self) -> Forest:
+        """It is made again if `estimators_` has been changed, as it is to try fewer trees, or any tree has."""
+        outline, trees = self._outline(), _trees.snapshot(self.estimators_)
+        present = trees, _trees.stamp_of(trees, self._threads())
+        known, forest = _forests.get(self, (None, None))
+        if forest is None or known != present:
             forest = Forest(outline, lambda number: _trees.as_plain(trees[number]))
-            _forests[self] = trees, forest
+            _forests[self] = present, forest
         forest.outline = outline
         return forest
 

@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, Callable
 import numpy
 
 from .._forest.binning import Binning
+from .._forest.counters import Counters
 from .._forest.crew import Crew, import_module
 from .._forest.edges import Edges
 from .._forest.exact import exact_sums
@@ -26,6 +27,7 @@ from .._forest.job import Job
 from .._forest.losses import despite_losses
 from .._forest.out_of_bag import Forest, OutOfBag, Poll, Sums, score_in_parts, shelved
 from .._forest.recipe import Recipe
+from .._forest.repeats import Repeats
 from .._forest.rows import THREADS, Array, Lots, Rows, joined
 from .._forest.shelf import FolderShelf, Parcel, Shelf
 from .._forest.staff import USUAL_MEMORY, Desk, Here, Staff, Stage
@@ -109,6 +111,10 @@ class Training(ExitStack):
         self._summary, self._digest = self._census.summary, self._census.digest
         return self._census
 
+    def counters(self) -> Counters:
+        """Before `rank`, which fills in the categories' columns."""
+        return self._census.counters if self._held is None else Counters.of(self._held.features)
+
     def rank(
         self, categories: dict[int, str], classes: int, texts: Sequence[Texts]
     ) -> tuple[dict[int, Ranks], Summary]:
@@ -163,7 +169,9 @@ class Training(ExitStack):
         if growth == "levels":
             trees = self._by_levels(names, with_out_of_bag)
         else:
-            trees = self._with_progress(map(self._mark, self._whole()))
+            trees = _trees.unreached(self._with_progress(map(self._mark, self._whole())))
+            if with_out_of_bag and self._held is not None:
+                Repeats.of(self._held).warn(self._summary.weighted_count)
         _log.debug("grew the trees")
         return trees
 
@@ -245,7 +253,7 @@ class Training(ExitStack):
         warn_if_absurd(recipe, self._summary.row_count)
         self.progress.phase = "binning"
         surveyors, binners = self._prepare_front(self._fits(2 * features))  # A wide column takes two bytes.
-        binning, mean = self._choose_binning(surveyors, names)
+        binning, mean = self._choose_binning(surveyors, names, with_out_of_bag)
         self._parts = self._front.parts(binners, binning, with_out_of_bag)
         _log.debug("binned")
         self._harvest = harvest = Harvest(self._staff.shelf)
@@ -290,10 +298,12 @@ class Training(ExitStack):
         trees = 0 if recipe.classes else most_leaves(recipe, table.row_count) * BYTES_OF_A_LEAF
         return table.row_count * (table.feature_count + _OTHER_BYTES_OF_A_ROW) + trees
 
-    def _choose_binning(self, staff: Staff, names: Sequence[object]) -> tuple[Binning, Array]:
+    def _choose_binning(self, staff: Staff, names: Sequence[object], with_out_of_bag: bool) -> tuple[Binning, Array]:
         """And the sample's mean."""
-        recipe, survey = self._recipe, self._front.survey(staff, self._recipe)
+        recipe, survey = self._recipe, self._front.survey(staff, self._recipe, with_out_of_bag)
         _log.debug("surveyed")
+        if survey.repeats is not None:
+            survey.repeats.warn(self._summary.weighted_count)
         edges = Edges.of(survey, recipe.classes, recipe.max_bins)
         if edges.too_coarse:
             warnings.warn(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import threading
+import zlib
 from collections import UserList
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -119,6 +120,8 @@ class _Unmade(Sequence[Any]):
     def __init__(self, grown: Sequence[Any], convert: Callable[[Any], Any]) -> None:
         self._grown, self._convert = grown, convert
         self.marks: list[str] = []
+        #: Whether the very trees that it gives have been handed to a user.
+        self.is_reached = False
 
     def __len__(self) -> int:
         return len(self._grown)
@@ -149,6 +152,7 @@ class LazyTrees(UserList[Any]):
         with own["_converting"]:
             if "data" not in own:
                 own["data"] = map_on_threads("muster-forest", THREADS, own["_unmade"].__getitem__, range(len(self)))
+                own["_unmade"].is_reached = own["_unmade"]._convert is _itself
                 del own["_unmade"]
         return own["data"]
 
@@ -163,16 +167,67 @@ class LazyTrees(UserList[Any]):
         return list, (self.data,)
 
 
+def unreached(trees: list[Any]) -> LazyTrees:
+    """Until the list is first used, no one can have changed a tree."""
+    return LazyTrees.of(trees, _itself)
+
+
+def _itself(tree: Any) -> Any:
+    return tree
+
+
 def snapshot(trees: Sequence[Any]) -> Sequence[Any]:
     """It equals a later one unless the list has changed. Lazy trees stay unmade."""
     return getattr(trees, "_unmade", None) or list(trees)
+
+
+def stamp_of(own: Sequence[Any], threads: int) -> list[int]:
+    """Of a snapshot. It changes with any tree that a user can have reached, whose arrays no one can lock."""
+    if isinstance(own, _Unmade):
+        places = own._grown if _is_joined(own) else []
+        own = [trees[number] for trees, _, number in places if isinstance(trees, list) or trees.is_reached]
+    if threads > 1 and own:
+        return map_on_threads("muster-predict", threads, _checksum, own)
+    return list(map(_checksum, own))
+
+
+def _checksum(tree: Any) -> int:
+    plain = as_plain(tree)
+    return zlib.crc32(plain.values.data, zlib.crc32(plain.nodes.data))
+
+
+def _is_joined(own: _Unmade) -> bool:
+    return getattr(own._convert, "func", None) is _tree_at
+
+
+class OwnGrove(NamedTuple):
+    """Some of scikit-learn's trees as they are now. A few rows walk them sooner than their stamp could be taken."""
+
+    batch: int
+    trees: Sequence[Any]
+
+    @property
+    def tree_count(self) -> int:
+        return len(self.trees)
+
+    @property
+    def width(self) -> int:
+        return int(self.trees[0].tree_.max_n_classes)
+
+    def walk(self, matrix: Array, threads: int, totals: Array, leaves: Array) -> None:
+        for number, tree in enumerate(self.trees):
+            nodes = tree.tree_.apply(matrix)
+            if leaves.size:
+                leaves[number] = nodes
+            else:
+                totals += tree.tree_.value.take(nodes, 0)[:, 0]
 
 
 def joined(parts: Sequence[tuple[Sequence[Any], Array | None]], classes: Array | None) -> LazyTrees:
     """Of some snapshots, each with its own classes. A joined one is taken apart, or many would nest too deeply."""
     places: list[Any] = []
     for own, known in parts:
-        if isinstance(own, _Unmade) and getattr(own._convert, "func", None) is _tree_at:
+        if isinstance(own, _Unmade) and _is_joined(own):
             places += own._grown
         else:
             places += [(own, known, number) for number in range(len(own))]
@@ -187,7 +242,7 @@ def _tree_at(classes: Array | None, place: tuple[Sequence[Any], Array | None, in
 def marked(trees: Sequence[Any], marks: list[str]) -> Sequence[Any]:
     """Lazy trees get their marks when they are made."""
     own = snapshot(trees)
-    lazy = LazyTrees.of(own._grown, own._convert) if isinstance(own, _Unmade) else LazyTrees.of(own, lambda tree: tree)
+    lazy = LazyTrees.of(own._grown, own._convert) if isinstance(own, _Unmade) else unreached(list(own))
     lazy._unmade.marks = marks
     return lazy if isinstance(own, _Unmade) else list(lazy._unmade)
 
