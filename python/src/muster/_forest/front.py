@@ -81,6 +81,12 @@ class Catalogue(NamedTuple):
             yield binned.part(slice(max(0, rows.start - part.first_row), rows.stop - part.first_row))
 
 
+class Surveyed(NamedTuple):
+    survey: Survey
+    #: Only if they were asked for.
+    repeats: Repeats | None
+
+
 class Front(NamedTuple):
     summary: Summary
     #: It pins the table's contents.
@@ -96,12 +102,12 @@ class Front(NamedTuple):
         slices = even_slices(summary.row_count, 1 if summary.is_tiny else min(count, summary.row_count))
         return Front(summary, digest, [HeldBundle(own.start, part_of(rows, own)) for own in slices])
 
-    def survey(self, staff: Staff, recipe: Recipe, with_repeats: bool) -> Survey:
+    def survey(self, staff: Staff, recipe: Recipe, with_repeats: bool) -> Surveyed:
         terms = self.summary, recipe, with_repeats
         stage = Stage.over_bundles(
             self._name("survey"), _survey, terms, self.bundles, self.seats, then=load_growing_loops
         )
-        survey: Survey | None = staff.merged(stage, _together)
+        survey: Surveyed | None = staff.merged(stage, _together)
         assert survey is not None
         return survey
 
@@ -130,17 +136,19 @@ def _tickets_of(rows: Rows, first_row: int, table: Summary, recipe: Recipe) -> A
     return tickets_at(first_row, len(rows.targets))
 
 
-def _survey(desk: Desk, terms: tuple[Summary, Recipe, bool], bundle: Bundle) -> Survey | None:
+def _survey(desk: Desk, terms: tuple[Summary, Recipe, bool], bundle: Bundle) -> Surveyed | None:
     (table, recipe, with_repeats), rows = terms, bundle.rows(desk)
     if rows is None:
         return None
     survey = Survey.of(rows, _tickets_of(rows, bundle.first_row, table, recipe), table)
-    return survey._replace(repeats=Repeats.of(rows)) if with_repeats else survey
+    return Surveyed(survey, Repeats.of(rows) if with_repeats else None)
 
 
-def _together(surveys: Iterator[Survey | None]) -> Survey | None:
-    found = list(filter(None, surveys))
-    return Survey.together(found) if found else None
+def _together(parts: Iterator[Surveyed | None]) -> Surveyed | None:
+    if not (found := list(filter(None, parts))):
+        return None
+    surveys, repeats = zip(*found)
+    return Surveyed(Survey.together(surveys), repeats[0] and Repeats.together(repeats))
 
 
 def _bin(desk: Desk, terms: tuple[Summary, Binning, bool], bundle: Bundle) -> list[Part]:

@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 import numpy
 
-from .repeats import Repeats
 from .rows import Array, Lots, Rows, joined, part_of, power_of_two_above, scramble
 from .summary import Summary, strata_of
 
@@ -32,8 +31,6 @@ class Survey(NamedTuple):
     lowest: Array
     #: Likewise of the features' negatives.
     negated_highest: Array
-    #: Only if they were asked for.
-    repeats: Repeats | None = None
 
     @staticmethod
     def of(rows: Rows, tickets: Array, table: Summary) -> Survey:
@@ -51,11 +48,11 @@ class Survey(NamedTuple):
     @staticmethod
     def together(parts: Iterable[Survey]) -> Survey:
         """The sample gets an order by its contents, so sums over it always round alike, and equal rows are adjacent."""
-        samples, all_chances, lowest, negated_highest, repeats = zip(*parts)
+        samples, all_chances, lowest, negated_highest = zip(*parts)
         sample, chances = joined(samples), numpy.concatenate(all_chances)
         order = numpy.lexsort([sample.weights_or_ones(), Lots.hashes_of(sample)])
-        low, high = (numpy.sort(numpy.hstack(end))[:, :EXTREMES].copy() for end in (lowest, negated_highest))
-        return Survey(part_of(sample, order), chances[order], low, high, repeats[0] and Repeats.together(repeats))
+        ends = (numpy.sort(numpy.hstack(end))[:, :EXTREMES].copy() for end in (lowest, negated_highest))
+        return Survey(part_of(sample, order), chances[order], *ends)
 
 
 def _chances(rows: Rows, table: Summary) -> Array:

@@ -300,10 +300,10 @@ class Training(ExitStack):
 
     def _choose_binning(self, staff: Staff, names: Sequence[object], with_out_of_bag: bool) -> tuple[Binning, Array]:
         """And the sample's mean."""
-        recipe, survey = self._recipe, self._front.survey(staff, self._recipe, with_out_of_bag)
+        recipe, (survey, repeats) = self._recipe, self._front.survey(staff, self._recipe, with_out_of_bag)
         _log.debug("surveyed")
-        if survey.repeats is not None:
-            survey.repeats.warn(self._summary.weighted_count)
+        if repeats is not None:
+            repeats.warn(self._summary.weighted_count)
         edges = Edges.of(survey, recipe.classes, recipe.max_bins)
         if edges.too_coarse:
             warnings.warn(
