@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import uuid
 from pathlib import Path
 
 import pytest
@@ -15,14 +16,21 @@ RECORDED = Path(__file__).parent / "half_done_workers"
 ADDRESS = "127.12.3.1:15000"
 
 
+def succeeds(*arguments):
+    return subprocess.run([ROOT / "muster", *arguments, "--cluster", ADDRESS], check=False).returncode == 0
+
+
 @pytest.fixture(scope="module")
 def upgraded(tmp_path_factory):
     """The settings of a client for the workers' namespace, in the folder of scripts/record-half-done-workers."""
     folder = tmp_path_factory.mktemp("previous")
     shutil.unpack_archive(RECORDED / "0.6.0.zip", folder)
+    (folder / "mark").write_text(str(uuid.uuid4()))  # Or another run of this folder would make it an old copy.
     with subprocess.Popen([ROOT / "muster", "node", "--data", folder, "--listen", ADDRESS]) as node:
         try:
-            command("status", "--cluster", ADDRESS, "--wait", "2m")
+            # An unpacked folder is a copy, for which an operator may have to vouch.
+            eventually(lambda: succeeds("status", "--wait", "1s") or succeeds("trust-disk", "--all"))
+            command("status", "--cluster", ADDRESS, "--wait", "1m")
             yield {"cluster": ADDRESS, "namespace": (RECORDED / "token.txt").read_text().strip(), "deadline": 120}
         finally:
             node.kill()

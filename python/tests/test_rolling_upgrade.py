@@ -57,7 +57,8 @@ with muster.Client() as client, muster.Client(name="ada") as named:
         assert total == 190 * rounds
         jobs.put(rounds)
         with jobs.receive() as item:
-            assert item == named.counter("rounds").add() == rounds
+            assert item == rounds
+        assert named.counter("rounds").add() == rounds
         named.checkpoint(b"%d" % rounds)
         if rounds == 1:
             print("working", flush=True)
