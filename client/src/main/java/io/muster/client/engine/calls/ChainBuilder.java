@@ -89,15 +89,15 @@ public final class ChainBuilder {
     /** Reads of an object stay in order with its changes, and so do changes whose order matters. */
     private void keepEachObjectsOrder() {
         Set<String> read = new HashSet<>();
-        Map<String, Set<Footprint>> changed = new HashMap<>();
+        Map<String, Set<ChangeScope>> changed = new HashMap<>();
         for (int i = 0; i < chain.count(); i++) {
             String object = chain.operation(i).object;
             boolean changes = isChange(i);
             boolean reads = !changes || mayBeEither(i);
-            Footprint footprint = chain.operation(i).footprint;
-            Set<Footprint> earlier = changed.getOrDefault(object, Set.of());
+            ChangeScope scope = chain.operation(i).scope;
+            Set<ChangeScope> earlier = changed.getOrDefault(object, Set.of());
             boolean clashes = (reads && !earlier.isEmpty())
-                    || (changes && (read.contains(object) || earlier.stream().anyMatch(footprint::mustFollow)));
+                    || (changes && (read.contains(object) || earlier.stream().anyMatch(scope::mustFollow)));
             if (i > 0 && (!chain.isBesideNext(i - 1) || clashes)) {
                 chain.setBesideNext(i - 1, false);
                 read.clear();
@@ -107,7 +107,7 @@ public final class ChainBuilder {
                 read.add(object);
             }
             if (changes) {
-                changed.computeIfAbsent(object, any -> new HashSet<>()).add(footprint);
+                changed.computeIfAbsent(object, any -> new HashSet<>()).add(scope);
             }
         }
     }

@@ -13,22 +13,17 @@ public final class EncodedOperation implements CallBody {
     public final MethodEffect effect;
     public final boolean isSystem;
     final int length;
-    final Footprint footprint;
+    final ChangeScope scope;
 
     final SplicedBytes encoding;
 
     EncodedOperation(
-            String type,
-            String object,
-            String method,
-            MethodEffect effect,
-            Footprint footprint,
-            SplicedBytes encoding) {
+            String type, String object, String method, MethodEffect effect, ChangeScope scope, SplicedBytes encoding) {
         this.type = type;
         this.object = object;
         this.method = method;
         this.effect = effect;
-        this.footprint = footprint;
+        this.scope = scope;
         this.encoding = encoding;
         isSystem = type.charAt(0) == Operation.SYSTEM_PREFIX;
         length = encoding.length();

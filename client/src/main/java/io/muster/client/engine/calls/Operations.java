@@ -81,7 +81,7 @@ public final class Operations {
                 name,
                 method,
                 MethodEffect.of(type, method, arguments),
-                Footprint.of(type, method, arguments),
+                ChangeScope.of(type, method, arguments),
                 encoding);
     }
 

@@ -10,22 +10,22 @@ import org.jspecify.annotations.Nullable;
  * @param key a map's key, or null for all of the object
  * @param family changes that have the same give one result in either order. Null if there are no such.
  */
-record Footprint(@Nullable String key, @Nullable String family) {
-    private static final Footprint WHOLE = new Footprint(null, null);
-    private static final Footprint COUNTING = new Footprint(null, "counting");
+record ChangeScope(@Nullable String key, @Nullable String family) {
+    private static final ChangeScope WHOLE = new ChangeScope(null, null);
+    private static final ChangeScope COUNTING = new ChangeScope(null, "counting");
     private static final Set<String> COUNTS = Set.of("add", "get-and-add", "count-down", "arrive", "contribute");
 
-    static Footprint of(String type, String method, @Nullable Object[] arguments) {
+    static ChangeScope of(String type, String method, @Nullable Object[] arguments) {
         if (!type.equals("map")) {
             return COUNTS.contains(method) ? COUNTING : WHOLE;
         }
         String key = arguments.length > 0 && arguments[0] instanceof String text ? text : null;
         int howAt = key == null ? 1 : 2;
         Object how = howAt < arguments.length ? arguments[howAt] : null;
-        return new Footprint(key, method.startsWith("merge") ? Objects.toString(how, "sum") : null);
+        return new ChangeScope(key, method.startsWith("merge") ? Objects.toString(how, "sum") : null);
     }
 
-    boolean mustFollow(Footprint earlier) {
+    boolean mustFollow(ChangeScope earlier) {
         boolean overlaps = key == null || earlier.key == null || key.equals(earlier.key);
         return overlaps && (family == null || !family.equals(earlier.family));
     }
