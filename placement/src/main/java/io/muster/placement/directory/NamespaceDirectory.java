@@ -22,7 +22,6 @@ import io.muster.state.core.IntervalSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -230,7 +229,8 @@ final class NamespaceDirectory implements LiveObject, LiveObject.Sponsor {
 
     /** The generations, their quotas, and the tenants' verdicts if there are any. */
     private void describeQuotas(Invocation call) {
-        List<Object> columns = new ArrayList<>(List.of(toArray(quotas.keySet()), toArray(quotas.values())));
+        List<Object> columns =
+                new ArrayList<>(List.of(LongVectors.toArray(quotas.keySet()), LongVectors.toArray(quotas.values())));
         if (!tenants.isEmpty()) {
             columns.add(tenants.verdicts(quotas::containsKey));
         }
@@ -652,10 +652,6 @@ final class NamespaceDirectory implements LiveObject, LiveObject.Sponsor {
                 .limit(DROPS_PER_SWEEP)
                 .mapToLong(Map.Entry::getKey)
                 .toArray();
-    }
-
-    static long[] toArray(Collection<Long> numbers) {
-        return numbers.stream().mapToLong(Long::longValue).toArray();
     }
 
     private void put(Namespace namespace) {

@@ -74,7 +74,7 @@ public final class NamespaceQuotas {
 
     /** The generations that have quotas. */
     public static Set<Long> limitedIn(List<?> answer) {
-        Map<Long, Long> limits = zip(answer.get(0), answer.get(1));
+        Map<Long, Long> limits = LongVectors.zip(answer.get(0), answer.get(1));
         limits.values().removeIf(quota -> quota == NamespaceDirectory.LIFTED);
         return limits.keySet();
     }
@@ -84,7 +84,7 @@ public final class NamespaceQuotas {
             asking.read(NamespaceDirectory.QUOTAS, List.of(), answer -> {
                 askedAtIndex = appliedIndex;
                 List<?> columns = (List<?>) Objects.requireNonNull(answer);
-                quotas = zip(columns.get(0), columns.get(1));
+                quotas = LongVectors.zip(columns.get(0), columns.get(1));
                 tenants.onVerdicts(columns.size() > 2 ? (Map<?, ?>) columns.get(2) : Map.of());
                 changed = true;
             });
@@ -181,16 +181,6 @@ public final class NamespaceQuotas {
         return Math.max(SHORTEST_PERIOD_MILLIS, probesByStart.size() * (1L + quotas.size() / QUOTAS_PER_MILLI));
     }
 
-    static SortedMap<Long, Long> zip(@Nullable Object keys, @Nullable Object values) {
-        long[] first = (long[]) Objects.requireNonNull(keys);
-        long[] second = (long[]) Objects.requireNonNull(values);
-        SortedMap<Long, Long> zipped = new TreeMap<>();
-        for (int i = 0; i < first.length; i++) {
-            zipped.put(first[i], second[i]);
-        }
-        return zipped;
-    }
-
     /** Watches one group, apart from the others, so that one without a primary holds none of them up. */
     private final class Probe {
         private final RepeatedCall repeatedCall = new RepeatedCall(node, Operation.RANGE_TYPE);
@@ -217,15 +207,15 @@ public final class NamespaceQuotas {
                 repeatedCall.call(start, "over-quota", List.of(QuotaSteps.list(told)), true, _ -> believedOver = told);
             } else if (!answered || node.nowMillis() >= lookedAtMillis + periodMillis) {
                 lookedAtMillis = node.nowMillis();
-                repeatedCall.call(
-                        start, "usage", List.of(NamespaceDirectory.toArray(quotas.keySet())), false, this::take);
+                repeatedCall.call(start, "usage", List.of(LongVectors.toArray(quotas.keySet())), false, this::take);
             }
         }
 
         private void take(@Nullable Object answer) {
             Map<?, ?> usage = (Map<?, ?>) Objects.requireNonNull(answer);
-            held = replace(totals, held, zip(usage.get("namespaces"), usage.get("bytes")));
-            heldResults = replace(resultTotals, heldResults, zip(usage.get("namespaces"), usage.get("results")));
+            held = replace(totals, held, LongVectors.zip(usage.get("namespaces"), usage.get("bytes")));
+            heldResults =
+                    replace(resultTotals, heldResults, LongVectors.zip(usage.get("namespaces"), usage.get("results")));
             believedOver = QuotaSteps.byGeneration((long[]) Objects.requireNonNull(usage.get("over")));
             countedUnder = believedOver;
             QuotaRoom believedRoom = QuotaRoom.ofPairs((long[]) Objects.requireNonNull(usage.get("room")));

@@ -34,8 +34,8 @@ final class Tenants {
         tenants.forEach((prefix, tenant) -> arguments.addAll(List.of(
                 prefix,
                 tenant.quota,
-                NamespaceDirectory.toArray(tenant.held.keySet()),
-                NamespaceDirectory.toArray(tenant.held.values()))));
+                LongVectors.toArray(tenant.held.keySet()),
+                LongVectors.toArray(tenant.held.values()))));
         return arguments;
     }
 
@@ -44,7 +44,7 @@ final class Tenants {
         while (!in.isAtEnd()) {
             String prefix = in.text("PREFIX");
             long quota = in.integer("QUOTA_BYTES", 0, Long.MAX_VALUE);
-            given.put(prefix, new Tenant(quota, NamespaceQuotas.zip(in.longs("GENERATIONS"), in.longs("BYTES"))));
+            given.put(prefix, new Tenant(quota, LongVectors.zip(in.longs("GENERATIONS"), in.longs("BYTES"))));
         }
         byPrefix.clear();
         byPrefix.putAll(given);
