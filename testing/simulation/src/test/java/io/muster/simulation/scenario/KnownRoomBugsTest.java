@@ -1,6 +1,5 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
