@@ -220,3 +220,4 @@ atexit.register(print, "cleaned up")
 @pytest.mark.parametrize("workers", ["local", "launched"])
 def test_a_program_that_ends_still_launches_workers_fetches_results_and_calls_back(name, workers):
     assert output_of(python("-c", LEAVES, name, workers)) == "20000000\ncleaned up\n"
+    muster.Run(name, 0).cancel()  # A run that was never closed keeps its results.
