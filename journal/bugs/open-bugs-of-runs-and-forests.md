@@ -71,7 +71,6 @@ Some tests stand in for a part of their case. The stuck captain's thread does no
 | page, row 1 | Each sits in one long call. | `test_known_records.py::test_a_forests_workers_that_have_nothing_to_do_count_as_idle` |
 | page, row 2 | The parties of its allreduces are shares. | `test_known_records.py::test_a_forests_slow_round_names_the_worker_that_was_last` |
 | page, row 3 | A stage that has all its results ends its sets by aborting them. | `test_known_records.py::test_a_finished_fit_leaves_no_aborted_set_on_the_page` |
-| page, row 6 | It looks only at which groups have a primary. | `test_known_page.py::test_the_headline_says_that_calls_are_refused_while_the_nodes_are_full` |
 | page, row 7 | It lists only namespaces that exist. | `test_known_page.py::test_the_page_finds_the_rounds_of_a_namespace_that_was_dropped` |
 | page, row 8 | A barrier knows only the names that its parties give it. | `test_known_page.py::test_a_named_worker_that_is_missing_from_a_barrier_is_named` |
 | page, row 9 | The search applies only to runs. | `test_known_page.py::test_a_search_finds_a_namespaces_barrier_behind_a_hundred_others` |
@@ -96,4 +95,4 @@ Some tests stand in for a part of their case. The stuck captain's thread does no
 | A117 | Some small fits of whole trees were 16 to 51% slower than in 0.6.0. | It is unexplained, and only a timing shows it. |
 | page, row 4 | After a fit with no fault, the status page sometimes says that a live worker "was late, and was not heard from again". | It showed in 2 of 8 fits, and has not been traced, so no test could fail every time. |
 
-The four smaller things at the end of the notes on the status page have no tests either. Nor have the other halves of three rows: a driver that ends during an outage (A103), an outage that `explain` puts into the wrong round (A104), and the wrapped signal handlers (A93).
+Row 6 of the status page has its test in `test_known_store.py`. The four smaller things at the end of the notes on the status page have no tests either. Nor have the other halves of three rows: a driver that ends during an outage (A103), an outage that `explain` puts into the wrong round (A104), and the wrapped signal handlers (A93).

@@ -1,14 +1,13 @@
 """Open bugs in what the status page finds and says."""
 
 import json
-import re
 import time
 import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import command, eventually, fails_with
+from conftest import command, eventually
 from known_bugs import known_bug, should, soon
 
 import muster
@@ -23,16 +22,6 @@ def page_of(cluster, search=""):
 def namespace(client):
     yield (own := client.namespaces.create(uuid.uuid4().hex))
     client.namespaces.drop(own)
-
-
-@known_bug("the headline looks only at which groups have a primary")
-def test_the_headline_says_that_calls_are_refused_while_the_nodes_are_full(request, monkeypatch):
-    monkeypatch.setenv("MUSTER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx128m")
-    cluster = request.getfixturevalue("doomed_cluster")
-    with muster.Client(cluster.nodes) as client, fails_with(muster.DidNotHappenError, muster.Status.FULL):
-        for number in range(1000):
-            client.value(str(number)).set(bytes(500_000))
-    should(soon(lambda: re.search("refus|full", page_of(cluster)["verdict"]["text"])), page_of(cluster)["verdict"])
 
 
 @known_bug("the page lists the rounds of only those namespaces that exist")
