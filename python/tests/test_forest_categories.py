@@ -630,9 +630,11 @@ def test_intervals_in_an_arrow_table_are_those_of_pandas():
 def test_a_category_that_is_spelt_otherwise_throughout_gives_a_warning():
     X = pandas.DataFrame({"shop": list("abcde") * 20, "id": list(map(str, range(100)))})
     model = RandomForestRegressor(1, bootstrap=False).fit(X, [0, 3, 1, 2, 4] * 20)
-    model.predict(X.assign(id="new" + X.id, shop=[*X.shop[:90], *X.shop.str.upper()[90:]]))
+    model.predict(X.assign(id="new" + X.id, shop=[*X.shop[:86], *X.shop.str.upper()[86:]]))
+    with pytest.raises(UserWarning, match="values of 'shop' in 15 of 100 rows, such as 'A'"):
+        model.predict(X.assign(shop=[*X.shop[:85], *X.shop.str.upper()[85:]]))
     with pytest.raises(UserWarning, match="values of 'shop' in 99 of 100 rows, such as 'A'"):
-        model.predict(X.assign(shop=["a", *X.shop.str.upper()[1:]]))
+        model.predict(X.assign(shop=["a", None, *X.shop.str.upper()[2:]][::-1]).sort_values("shop"))
 
 
 @pytest.mark.parametrize("gaps", [[], [numpy.nan]])

@@ -1,5 +1,6 @@
 """One meaning for a cell: generated tables go through every writer, format and frame, in training and predicting."""
 
+import calendar
 import csv
 import datetime
 import io
@@ -34,6 +35,8 @@ CATEGORIES = {
     "truths": [True, False],
     "days": DAYS,
     "times": DAYS + pandas.to_timedelta([0, 1500, 3_600_000, 1], "ms"),
+    "times in UTC": (DAYS + pandas.to_timedelta([0, 1500, 3_600_000, 1], "ms")).tz_localize("UTC"),
+    "times in a zone": (DAYS + pandas.to_timedelta([0, 1500, 3_600_000, 1], "ms")).tz_localize("America/St_Johns"),
     "dates": [day.date() for day in DAYS],
     "durations": pandas.to_timedelta([1, 24, 49, -1], "h"),
 }
@@ -141,7 +144,7 @@ def files_of(table, kind, folder):
 def test_a_row_has_one_prediction(tmp_path, kind, gap):
     """Each row's target tells its cells, so a cell that is taken for another gives a wrong prediction."""
     table = table_of(kind, gap, TABLES.index((kind, gap)))
-    expected, are_times = table.y.tolist(), kind in ("days", "times", "dates", "durations")
+    expected, are_times = table.y.tolist(), kind.startswith(("days", "times", "dates", "durations"))
     forest().fit(table, table.y, exclude=["y"]).save(tmp_path / "model")
     models = {"a frame": load(tmp_path / "model"), "Arrow": forest().fit(arrow_of(table), table.y, exclude=["y"])}
     files = dict(files_of(table, kind, tmp_path))
@@ -233,6 +236,25 @@ def test_times_do_not_pass_for_numbers(frame, unit):
             forest().fit(X, seconds).predict(frame({"at": seconds.astype(unit)}))
 
 
+def model_of_hours(zone):
+    hours = pandas.date_range("2027-01-04", periods=24, freq="h", tz=zone)
+    return hours, forest().fit(pandas.DataFrame({"at": pandas.Categorical(hours.repeat(40))}), hours.hour.repeat(40))
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Berlin"])
+def test_a_time_with_no_zone_is_not_taken_for_one_in_utc(zone):
+    hours, model = model_of_hours(zone)
+    with pytest.warns(UserWarning, match="in 24 of 24 rows"):
+        model.predict(pandas.DataFrame({"at": hours.tz_localize(None)}))
+
+
+@pytest.mark.xfail(strict=True, raises=UserWarning, reason="a time is only known in its own zone and in UTC")
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_a_time_is_known_in_any_zone():
+    hours, model = model_of_hours("UTC")
+    assert model.predict(pandas.DataFrame({"at": hours.tz_convert("Asia/Tokyo")})).tolist() == list(range(24))
+
+
 def test_the_gaps_of_a_dictionary_of_targets_are_refused():
     X, y = numpy.arange(3)[:, None], pyarrow.chunked_array([pyarrow.array([0.5, None, 2]).dictionary_encode()])
     for call in forest().fit, forest().fit(X, range(3)).score:
@@ -274,6 +296,84 @@ def test_a_spreadsheets_empty_rows_at_the_end_get_no_predictions(tmp_path, paddi
     model = forest().fit(pandas.DataFrame({"x": [1, 2]}), [1, 2])
     (tmp_path / "rows").write_text(f'id,x\n7,{padding}"1"\n\n,\n8,2\n,\n,\n\n')
     assert written(model, tmp_path / "rows", tmp_path, keep=["id"])["id"].to_pylist() == [7, None, 8]
+
+
+SAVINGS = {
+    "Python on Windows": lambda lines: "".join(line + "\r\r\n" for line in lines),
+    "joined": lambda lines: "\n".join([*lines[:3], lines[0], *lines[3:5], "\ufeff" + lines[0].upper(), *lines[5:], ""]),
+    "Ctrl-Z": lambda lines: "\r\n".join([*lines, "\x1a"]),
+    "a terminal's colours": lambda lines: "\n".join([*lines, "\x1b[0m"]),
+    "an old Mac": lambda lines: "\r".join([*lines, ""]),
+}
+
+
+@pytest.mark.parametrize("saving", SAVINGS)
+@pytest.mark.parametrize("last", ["{}", ' "{}"', "{},"])
+@pytest.mark.parametrize("values", [["oak", "elm", "ash"], [1, 2, 3]])
+def test_a_lone_column_has_a_prediction_for_each_row_however_it_is_saved(tmp_path, saving, last, values):
+    model = forest().fit(pandas.DataFrame({"a": [*values, None] * 40}), [0, 1, 2, 3] * 40)
+    lines = ["a", values[2], "", values[0], "", "", values[1], last.format(values[0])]
+    (tmp_path / "rows").write_bytes(SAVINGS[saving](list(map(str, lines))).encode())
+    assert written(model, tmp_path / "rows", tmp_path)["prediction"].to_pylist() == [2, 3, 0, 3, 3, 1, 0]
+
+
+@pytest.mark.parametrize(("value", "expected"), [("state", [0, 1, 0, 1]), ("State", [0, 1, 1])])
+def test_a_known_value_is_no_repeat_of_the_header(tmp_path, value, expected):
+    model = forest().fit(pandas.DataFrame({"state": [value, "city"] * 40}), [0, 1] * 40)
+    (tmp_path / "rows").write_text(f"state\n{value}\ncity\nstate\ncity\n")
+    assert written(model, tmp_path / "rows", tmp_path)["prediction"].to_pylist() == expected
+
+
+@pytest.mark.parametrize("end", ["", "\x1a", "3,b,\n", '3, "b, ""c"", "\n', "  \n3,b\n"])
+def test_a_kept_cell_keeps_its_spaces_whatever_the_other_rows_are(tmp_path, end):
+    (tmp_path / "rows").write_text('x,key\n0,  a\n1, a\n2,"a, ""b"""\n' + end)
+    out = written(forest().fit(pandas.DataFrame({"x": [1, 2]}), [1, 2]), tmp_path / "rows", tmp_path, keep=["key"])
+    assert out["key"].to_pylist()[:3] == ["  a", " a", 'a, "b"']
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rows that are scored together are compared")
+def test_the_kept_codes_1_and_1_point_0_stay_apart_in_different_files(tmp_path):
+    for name, code in ("0.csv", "1"), ("1.csv", "1.0"):
+        (tmp_path / name).write_text(f"x,code\n0,{code}\n0,1.1\n")
+    model = forest().fit(pandas.DataFrame({"x": [1, 2]}), [1, 2])
+    assert len(written(model, tmp_path / "*.csv", tmp_path, keep=["code"])["code"].unique()) == 3
+
+
+def test_a_column_that_a_file_lacks_is_not_taken_from_its_namesake(tmp_path):
+    table = pandas.DataFrame({"t": [0, 1, 0], "T": [0, 0, 1], "Y": 0, "y": [0, 1, 2]})
+    for name in "all", "T", "y":
+        table.drop(columns=name, errors="ignore").to_csv(tmp_path / name, index=False)
+    model, without_T = forest().fit(tmp_path / "all", "y"), forest().fit(tmp_path / "all", "y", exclude=["T"])
+    (tmp_path / "no-t").write_text("T,Y,y\n0,0,0\n")
+    (tmp_path / "both").write_text("aB,Ab\n0,1\n")
+    for name, call in [
+        ("T", lambda: written(model, tmp_path / "T", tmp_path)),
+        ("T", lambda: model.score(tmp_path / "T", "y")),
+        ("T", lambda: forest().fit([tmp_path / "all", tmp_path / "T"], "y")),
+        ("T", lambda: written(without_T, tmp_path / "T", tmp_path, keep=["T"])),
+        ("t", lambda: forest().fit([tmp_path / "all", tmp_path / "no-t"], "y", exclude=["T"])),
+        ("y", lambda: model.score(tmp_path / "y", "y")),
+        ("ab", lambda: written(forest().fit(pandas.DataFrame({"ab": [0]}), [0]), tmp_path / "both", tmp_path)),
+    ]:
+        with pytest.raises(ValueError, match=f"must have one column '{name}'"):
+            call()
+
+
+def test_a_feature_may_come_from_a_folder_beside_its_namesake_and_be_kept_as_the_file_spells_it(tmp_path):
+    model = forest().fit(pandas.DataFrame({"t": [0, 1, 0], "T": [0, 0, 1], "x": 0}), [0, 1, 2])
+    (folder := tmp_path / "lake" / "T=0").mkdir(parents=True)
+    (folder / "rows").write_text("t,X\n1,7\n")
+    assert written(model, tmp_path / "lake", tmp_path, keep=["X"]).to_pylist() == [{"X": 7, "prediction": 1}]
+
+
+def test_a_model_of_bare_counts_takes_the_category_of_durations_that_they_were_read_from(tmp_path):
+    """PyArrow and release 0.7.0 both read it as integers."""
+    table = pandas.DataFrame({"term": pandas.Categorical(CATEGORIES["durations"]), "y": range(4)})
+    table.to_parquet(tmp_path / "rows")
+    model = forest().fit(pyarrow.parquet.read_table(tmp_path / "rows", columns=["term"]), table.y)
+    assert not model._batches[0].categories
+    assert model.score(tmp_path / "rows", "y") == 1
+    assert written(model, tmp_path / "rows", tmp_path)["prediction"].to_pylist() == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize("cells", [["C:\\a,\\", "\\\\b,", 'c\\"'], [" a", 'b, "c"', "d "]])
@@ -376,6 +476,33 @@ def test_amounts_in_another_notation_are_refused(tmp_path, notation):
 )
 def test_sizes_and_codes_are_no_amounts(tmp_path, spell):
     assert outcome_of([spell(row % 300) for row in range(900)], 1, tmp_path)[0] == "category"
+
+
+@pytest.mark.parametrize(
+    "spell",
+    [
+        lambda k: f"{1000 + 7 * k} {chr(65 + k % 17)}{chr(65 + k % 23)}",
+        lambda k: f"{1950 + k // 4} {('Ford', 'BMW', 'Audi', 'Kia')[k % 4]}",
+        lambda k: f"{1 + k // 12} {calendar.month_abbr[1 + k % 12]}",
+        lambda k: f"{k // 10}.{k % 10}b",
+        lambda k: f"({200 + k})",
+        *(form.format for form in ("7{:03} JP", "8{:03} Bern", "{}G")),
+    ],
+)
+def test_a_number_beside_a_word_that_is_no_unit_is_a_code(tmp_path, spell):
+    """Also if each row has its own."""
+    table = pandas.DataFrame({"a": map(spell, range(300)), "y": 0})
+    table.to_parquet(tmp_path / "rows")
+    assert outcome_of(table.a.tolist() * 3, 7, tmp_path)[0] == outcome_of(table.a, 1, tmp_path)[0] == "category"
+    for arguments in (table[["a"]].astype("category"), table.y), (tmp_path / "rows", "y"):
+        assert forest().fit(*arguments)._batches[0].categories
+
+
+@pytest.mark.parametrize("notation", ["({})", "{}-", "{} kg", "{} KG", "{}ms", "{} m²", "{} days", "{}.5 tons"])
+def test_amounts_among_plain_numbers_are_refused_with_the_remedy_for_a_category(tmp_path, notation):
+    (tmp_path / "rows").write_text("a,y\n" + "".join(f"{k},0\n{notation.format(k)},1\n" for k in range(300)))
+    with pytest.raises(ValueError, match=r"'a' must hold numbers .* save it as text in Parquet"):
+        forest().fit(tmp_path / "rows", "y")
 
 
 def test_a_label_in_a_csv_file_finds_a_class_that_has_spaces(tmp_path):

@@ -52,3 +52,15 @@ for growth in "trees", "levels":
         assert (pickle.loads(pickle.dumps(loaded.to_sklearn())).predict_proba(X) == expected).all()
 """
     run_on_it(program, tmp_path)
+
+
+def test_a_category_of_times_keeps_its_zone():
+    program = """
+import pandas, muster.sklearn
+times = pandas.date_range("2027-01-04", periods=3, freq="8h", tz="Europe/Berlin")
+X, y = pandas.DataFrame({"slot": pandas.Categorical.from_codes([0, 1, 2, -1] * 40, times)}), [0, 3, 1, 2] * 40
+model = muster.sklearn.RandomForestRegressor(1, bootstrap=False).fit(X, y)
+for predicting in model, model.to_sklearn():
+    assert predicting.predict(X).tolist() == predicting.predict(X.astype(times.dtype)).tolist() == y
+"""
+    run_on_it(program)

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Iterable, Sequence
+from datetime import datetime, timezone
 from decimal import Decimal
 from functools import partial
 from itertools import chain, filterfalse
@@ -21,10 +22,12 @@ from .._lake.spellings import GAPS, WORDS_FOR_GAPS
 _TRUTHS = ("True", "true", "TRUE"), ("False", "false", "FALSE")
 _NO_NUMBER = re.compile(rf"\A(?!(?:{NUMBER.pattern})\Z).*", re.IGNORECASE | re.DOTALL)
 _TIME_OR_INTERVAL = re.compile(r"\d{4}-\d\d-\d\d|-?\d+ day|\d+:\d\d:\d\d|[(\[]-?\d")
+_ZONED = re.compile(r"(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d:\d\d)(\.\d+)?(Z|[-+]\d\d:?\d\d)")
 #: What one writer puts into those and another leaves out.
 _FILLING = re.compile(
     r"""(?<=^\d{4}-\d\d-\d\d)[T\ ](?:00:00:00(?:\.0*)?$)?  # What follows a day, and its midnight.
     |(?<=:\d\d)\.0+(?!\d)|(?<=:\d\d\.\d{3})0+(?!\d)|(?<=:\d\d\.\d{6})0+(?!\d)  # The zeros after seconds.
+    |(?<=\d[-+]\d\d):(?=\d\d$)  # The colon of a zone.
     |(?<=\d\ day)s?,?(?:\ \+?(?:0?0:00:00$|0(?=\d:))?)?|^0\ days\ 0?(?=\d+:)  # pandas's durations and Python's.
     |\.0(?=,\ |[)\]]$)  # An interval's whole ends.""",
     re.VERBOSE,
@@ -57,7 +60,10 @@ class Lookup:
         self.ways = [Way((), {**self._gaps_and_truths(), **by_value})]
         without_filling = partial(_FILLING.sub, "")
         if times := [value for value in by_value if _TIME_OR_INTERVAL.match(value)]:
-            self.ways.append(Way([without_filling], {without_filling(own): by_value[own] for own in reversed(times)}))
+            spellings = ((spelt, own) for own in reversed(times) for spelt in (own, *_in_utc(own)))
+            self.ways.append(
+                Way([without_filling], {without_filling(spelt): by_value[own] for spelt, own in spellings})
+            )
         numbers, only_number = sorted(filter(NUMBER.fullmatch, by_value), key=len), partial(_NO_NUMBER.sub, "NaN")
         if numbers:
             self.ways.append(Way([only_number, Decimal], self._by_number(numbers)))
@@ -93,6 +99,18 @@ class Lookup:
     def rivals_for(self, cell: str) -> tuple[str, ...]:
         """Of a typed number or truth, which has lost the spelling that it had in a file."""
         return self.rivals.get(Decimal(cell) if NUMBER.fullmatch(cell) else cell, ())
+
+
+def _in_utc(value: str) -> Sequence[str]:
+    """Of a time with a zone. The CSV readers of polars and Arrow turn every zone into that."""
+    if not (parts := _ZONED.fullmatch(value)):
+        return ()
+    day, time, fraction, zone = parts.groups("")
+    try:
+        utc = datetime.strptime(f"{day} {time}{zone}", "%Y-%m-%d %H:%M:%S%z").astimezone(timezone.utc)
+    except (ValueError, OverflowError):
+        return ()
+    return [f"{utc.replace(tzinfo=None)}{fraction}{spelt}" for spelt in ("Z", "+00:00")]
 
 
 def _is_short_and_whole(number: str) -> bool:

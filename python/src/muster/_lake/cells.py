@@ -101,6 +101,8 @@ class Cells(NamedTuple):
     def no_number(self, name: str, is_bad: Array) -> ValueError:
         row = int(is_bad.argmax())
         found = f"row {self.rows_before + row + 1} has {self.arrow[name][row].as_py()[:80]!r}{self._remedy(name)}"
+        if self.is_undeclared(name) and not self._is_settled(name):
+            found += ". If it is a category, save it as text in Parquet"
         return self._misfit(name, f"must hold numbers such as -1234.5, but {found}")
 
     def texts(self, name: str) -> tuple[Any, Array]:

@@ -22,7 +22,9 @@ from .written import INVISIBLE, UNDECLARED, is_number_or_gap
 
 _SEPARATORS = ",;\t|"
 ROWS_SEARCHED_FOR_HEADER = 20
-_LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
+#: Python's `csv` ends a line so on Windows, unless the file was opened with newline="".
+_DOUBLED_END = b"\r\r\n"
+_LINE = re.compile(rb"[^\r\n]*(?:\r{0,2}\n|\r)|[^\r\n]+")
 
 
 class CsvFile:
@@ -34,15 +36,24 @@ class CsvFile:
         if data.startswith((b"\xff\xfe", b"\xfe\xff")) or b"\0" in data[:100]:
             raise ValueError("it is neither Parquet nor CSV in UTF-8, since it is in UTF-16 or has a NUL byte")
         data = data.replace(b"\xef\xbb\xbf", b"")  # Files that were joined have a byte-order mark each.
+        data = _without_invisible_end(data)
         self._separator, self.names, end = _header_in(data, landmark)
         self._lines_before = len(_LINE.findall(data, 0, end))
         self._has_quotes = data.find(b'"', end) >= 0  # One byte is found much faster than two.
-        self._body = _with_quotes_doubled(data[end:], self._separator) if self._has_quotes else data[end:]
+        self._body = data[end:]
+        if self._has_quotes:
+            self._body = _without_spaces_before_quotes(
+                _with_quotes_doubled(self._body, self._separator), self._separator
+            )
+        if len(self.names) == 1 and data.endswith(_DOUBLED_END, 0, end):  # An empty line may be a row there.
+            self._body = self._body.replace(_DOUBLED_END, b"\r\n")
         #: None drops every row of gaps, since it has no label.
         self._features: Collection[str] | None = None
+        self._known_values: Collection[str] = ()
         self._table: Any = None
         self._place_of = {name: place for place, name in enumerate(self.names)}
-        self._by_folded = {name.casefold(): name for name in self.names}
+        alike = Counter(map(str.casefold, self._place_of))
+        self._by_folded = {name.casefold(): name for name in self.names if alike[name.casefold()] == 1}
         spelt = self.spelling_of(landmark or "")
         self._landmark = self._place_of.get(spelt, 0)
 
@@ -52,9 +63,9 @@ class CsvFile:
             return not re.search(rb'[^\s,;|"]', self._body)
         return not (re.search(rb"[^ \r\n]", self._body) if len(self.names) > 1 else self._body)
 
-    def keep_rows_of_gaps(self, features: Collection[str]) -> None:
+    def keep_rows_of_gaps(self, features: Collection[str], known_values: Collection[str]) -> None:
         """Before anything is read. Each such row needs its prediction, or all later ones would shift."""
-        self._features = features
+        self._features, self._known_values = features, known_values
 
     def spelling_of(self, name: str) -> str:
         """This file's, which may differ in letter case and in spaces."""
@@ -91,15 +102,12 @@ class CsvFile:
     def _parsed(self, cells_needed: int) -> Any:
         body = self._body
         if self._has_empty_lines_for_gaps:
-            body = re.sub(rb"(?:\r\n?|\n)\Z", b"", body.replace(b"\r\r\n", b"\r\n"))
+            body = re.sub(rb"(?:\r\n?|\n)\Z", b"", body)
         else:  # Without the lines of spaces at the end. The last cell keeps its own.
             stripped = body.rstrip(b" \r\n")
             body = stripped + re.split(rb"[\r\n]", body[len(stripped) :], maxsplit=1)[0]
-        padded = re.compile(rb'(?:^|[\r\n%b]) +"' % re.escape(self._separator.encode()))
-        may_be_padded = self._has_quotes and b' "' in body and padded.search(body)
-        if not (may_be_padded and padded.search(_quoted(self._separator).sub(b"", body))):
-            with suppress(pyarrow.ArrowInvalid):
-                return self._as_bytes(body)
+        with suppress(pyarrow.ArrowInvalid):
+            return self._as_bytes(body)
         try:
             return self._as_bytes(self._evened(cells_needed))
         except (csv.Error, pyarrow.ArrowInvalid):
@@ -128,7 +136,7 @@ class CsvFile:
         )
 
     def _evened(self, cells_needed: int) -> bytes:
-        """The slow way, for rows with more or fewer cells than the header, and for spaces before quotes."""
+        """The slow way, for rows with more or fewer cells than the header."""
         width, named = len(self.names), _filled(self.names)
         usual = Counter(len(row) for _, row in self._rows()).most_common(1)
         evened = io.StringIO()
@@ -146,7 +154,7 @@ class CsvFile:
 
     def _rows(self) -> Iterator[tuple[int, list[str]]]:
         text = io.TextIOWrapper(io.BytesIO(self._body), "utf-8", "surrogateescape", newline="")
-        reader = csv.reader(text, delimiter=self._separator, skipinitialspace=True)
+        reader = csv.reader(text, delimiter=self._separator)
         width = None if self._features is None else len(self.names)
         rows = (row or [""] for row in reader)
         return (
@@ -155,8 +163,6 @@ class CsvFile:
 
     def _without_stray_rows(self, table: Any) -> Any:
         """Those repeat the header, or are empty and stand for no row."""
-        if self._has_empty_lines_for_gaps:
-            return table
         pattern = rf"^(\s|{INVISIBLE})*(\Q{self.names[self._landmark]}\E)?(\s|{INVISIBLE})*$"
         column = table.column(self._landmark).cast(pyarrow.string(), safe=False)
         suspect = pyarrow.compute.match_substring_regex(column, pattern, ignore_case=True)
@@ -164,7 +170,8 @@ class CsvFile:
         header = [name.casefold() for name in self.names]
         for number, row in _rows_where(table, as_array(suspect, bool, True)):
             cells = [_tidy(cell).casefold() for cell in row]
-            is_filled[number], is_header[number] = any(cells), cells == header
+            is_filled[number] = any(cells)
+            is_header[number] = cells == header and not all(_tidy(cell) in self._known_values for cell in row)
         is_kept = is_filled & ~is_header
         if self._features is not None and not is_filled.all():
             # A spreadsheet adds empty rows at the end. They are told by a further column that no true row lacks.
@@ -216,6 +223,21 @@ def _with_quotes_doubled(body: bytes, separator: str) -> bytes:
         return b'"%b"' % b"\\".join(part.replace(b'\\"', b'""') for part in cell[1].split(b"\\\\"))
 
     return escaped.sub(doubled, body)
+
+
+def _without_spaces_before_quotes(body: bytes, separator: str) -> bytes:
+    """They would keep a quote from opening its cell. All other spaces belong to their cells."""
+    start = rb"(?<![^\r\n%b])" % separator.encode()
+    if b' "' not in body or not re.search(start + b' +"', body):
+        return body
+    return re.sub(start + rb' *("[^"]*(?:""[^"]*)*"?)', rb"\1", body)
+
+
+def _without_invisible_end(data: bytes) -> bytes:
+    """Such as the Ctrl-Z that Windows's `copy` puts after the last line."""
+    start = max(data.rfind(b"\n"), data.rfind(b"\r")) + 1
+    last = data[start:].decode(errors="replace")
+    return data[:start] if last and not re.sub(INVISIBLE, "", last) else data
 
 
 def _header_in(data: bytes, landmark: str | None) -> tuple[str, list[str], int]:

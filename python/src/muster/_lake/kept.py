@@ -12,6 +12,8 @@ from .written import OF_A_FOLDER, UNDECLARED
 
 #: Whole numbers that lose nothing as such, unlike 007 and ids of twenty digits.
 _WHOLE = r"^(0|-?[1-9][0-9]{0,17})$"
+#: A longer whole number is an id or a time, even if a float happens to hold it.
+_MOST_DIGITS_OF_A_FLOAT = 15
 _TEXT = pyarrow.large_string()
 
 
@@ -79,17 +81,21 @@ def _cast_unchanged(column: Any, kind: Any) -> Any:
 
 
 def _are_spellings_of(cells: Any, floats: Any) -> bool:
-    """Whether each is its float's shortest, as Arrow or Python spells it. The codes 250.1 and 250.10 are not both."""
+    """Whether each is its float's shortest, as Arrow or Python spells it, and no two merge, as 1 and 1.0 would."""
     from pyarrow import compute
 
     if not compute.all(compute.is_finite(floats)).as_py():
         return False
     spelt = floats.cast(cells.type)
     differs = compute.not_equal(cells, spelt)
+    may_merge = cells.filter(compute.is_in(floats, floats.filter(differs).unique()))
+    if len(spellings := may_merge.unique()) > len(spellings.cast(floats.type).unique()):
+        return False
     cells, spelt = cells.filter(differs), spelt.filter(differs)
     plain = compute.replace_substring_regex(cells, r"^(-?[0-9]+)\.0$", r"\1")
     others = cells.filter(compute.not_equal(plain, spelt)).unique()
-    return all(cell in (repr(float(cell)), f"{float(cell):.0f}") for cell in (each.as_py() for each in others))
+    texts = (each.as_py() for each in others)
+    return all(cell in (repr(float(cell)), f"{float(cell):.{_MOST_DIGITS_OF_A_FLOAT}g}") for cell in texts)
 
 
 def _decoded(field: Any) -> Any:

@@ -43,6 +43,10 @@ class ParquetFile:
             if self.names.count(name) == 1 and any(is_so(kind) for is_so in is_plain)
         }
 
+    def leave_uncoded(self, names: Collection[str]) -> None:
+        """They are then read as PyArrow and pandas read them, which give a category of durations as bare counts."""
+        self._coded = {name: kind for name, kind in self._coded.items() if name not in names}
+
     def filled_columns(self) -> set[str]:
         """All but those whose statistics say that every cell is null."""
         groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))

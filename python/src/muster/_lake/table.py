@@ -55,6 +55,8 @@ class Table(NamedTuple):
     is_settled: bool = False
     #: The categories of a warm start's earlier trees, which stay categories even if a CSV file has only digits.
     known_categories: tuple[str, ...] = ()
+    #: A model's values that are spelt like their categories' names. A CSV row of those is no repeat of the header.
+    values_like_names: tuple[str, ...] = ()
 
     @property
     def special(self) -> tuple[str, ...]:
@@ -91,7 +93,7 @@ class Table(NamedTuple):
         if isinstance(contents, ParquetFile):
             return not contents.is_empty
         if not self.label:
-            contents.keep_rows_of_gaps(set(map(contents.spelling_of, self.features)))
+            contents.keep_rows_of_gaps(set(map(contents.spelling_of, self.features)), self.values_like_names)
         if not contents.is_empty:
             return True
         wanted = [contents.spelling_of(name) for name in self.names if name not in partitions_of(file.url)]
@@ -109,6 +111,8 @@ class Table(NamedTuple):
         own = self.spellings_in(contents, piece.file)
         numeric = {*self.numeric, self.weight, None if self.has_classes else self.label}
         texts = {spelt for name, spelt in own.items() if name not in numeric}
+        if self.is_settled and isinstance(contents, ParquetFile):
+            contents.leave_uncoded(own.keys() & numeric)
         first = contents.names[:1]  # Only for its length, if folders give all the columns.
         read, rows_before = contents.read([*dict.fromkeys(own.values())] or first, texts if own else first, piece[1:])
         folders = self.folders_cells(piece.file, [name for name in names if name not in own], read.num_rows).arrow
@@ -127,11 +131,15 @@ class Table(NamedTuple):
     def spellings_in(self, contents: ParquetFile | CsvFile, file: File) -> dict[str, str]:
         """Of the agreed columns that the file holds itself. Its folders give the rest."""
         counts, folders, own = Counter(contents.names), partitions_of(file.url), {}
+        distinct = {*self.special, *self.features, *(self.left_out or ())}
+        # A kept name may be the file's spelling of a feature, so it takes no column from one.
+        rivals, of_kept = (Counter(map(contents.spelling_of, each)) for each in (distinct, {*distinct, *self.kept}))
         for name in self.names:
             spelt = contents.spelling_of(name)
-            if counts[spelt] == 1:
+            may_be_anothers = spelt != name and (rivals if name in distinct else of_kept)[spelt] > 1
+            if (count := 0 if may_be_anothers else counts[spelt]) == 1:
                 own[name] = spelt
-            elif counts[spelt] or name not in folders:
+            elif count or name not in folders:
                 remedy = ""
                 if self.left_out is not None and name in self.features:
                     remedy = f": leave it out with exclude={[*self.left_out, name]}"

@@ -25,13 +25,21 @@ _SIGN = r"[-+\x{2212}\x{2013}]?"
 _MONEY = rf"[-(]?(\pL{{0,2}}\p{{Sc}}\pZ?[-(]?{_DIGITS}|{_DIGITS}\pZ?\p{{Sc}})[-)]?|\({_FRACTION}\)|{_FRACTION}-"
 #: As categories these would lose their order unnoticed.
 _OTHER_NOTATION = rf"{_SIGN}({_DIGITS}\pZ?%?|inf(inity)?|{_MONEY})"
-#: Such as 3.5 kg, EUR 3.50 and (350). Sizes and grades are written so too, but there are only a few of those.
-_AMOUNT = (
-    rf"{_SIGN}({_DIGITS}(\pZ[^\pN\pZ]{{1,5}}[23²³]?|[kmc]?[gm]|[km]?s|°[cf]?|-)|{_FRACTION}[^\pN\pZ]{{1,5}}"
-    rf"|(\pL{{2,3}}\.?\pZ|\pL{{3}})-?(\d+|{_GROUPED})[.,]\d\d|\({_DIGITS}\))"
+#: Letter case tells a symbol from the letters of a code, such as the flat 22G.
+_UNIT = (
+    r"(?-i:[kmcµμn]?[gm]|[mµμn]?s|[mcd]?[lL]|[kKMG]i?B|[kKM]|B|bn|[kMG]?(Wh?|Hz)|[hkM]?Pa|k?[JV]|mAh?|dB|[ht]|in)"
+    r"|°[cf]?|kgs?|kms?|cm|lbs?|oz|ft|mi|yd|gal|sq\.? ?(ft|m)|mp[hg]|kph|rpm|b?hp|psi|bar|k?cal|ppm|bpm|px|[kmg]bps"
+    r"|hrs?|yrs?|pcs|(sec|min|hour|day|week|month|year|mile|byte|unit)s?|usd|eur|gbp|chf|jpy|cny|inr|cad|aud|kr|zł"
 )
+#: Such as 3.5 kg, 350 km/h and EUR 3.50. Sizes and grades are written so too, but there are only a few of those.
+#: A whole number before any other word is a code, such as the postcode 1012 AB.
+_WITH_UNIT = (
+    rf"{_DIGITS}\pZ?({_UNIT})[23²³]?(/\pL{{1,3}}[23²³]?)?|{_FRACTION}\pZ[^\pN\pZ]{{1,5}}[23²³]?"
+    rf"|(\pL{{2,3}}\.?\pZ|\pL{{3}})-?(\d+|{_GROUPED})[.,]\d\d"
+)
+_AMOUNT = rf"{_SIGN}({_WITH_UNIT}|{_DIGITS}-|\({_DIGITS}\))"
 #: Whatever of all that no column of ids would hold.
-MEASUREMENT = rf"(?i)^({_SIGN}(\d*[.,]\d+(e[-+]?\d+)?|\d{{1,3}}(,\d{{3}})+\.\d+|{_MONEY})|{_AMOUNT})$"
+MEASUREMENT = rf"(?i)^{_SIGN}(\d*[.,]\d+(e[-+]?\d+)?|\d{{1,3}}(,\d{{3}})+\.\d+|{_MONEY}|{_WITH_UNIT})$"
 _TIME = r"\d{4}-\d\d-\d\d([T ]\d\d:\d\d.*)?"
 #: A column with more different numbers for each different word holds numbers, and its words are mistakes.
 _MOST_NUMBERS_TO_A_WORD = 10
@@ -91,7 +99,8 @@ class Written(NamedTuple):
     @property
     def are_numbers(self) -> bool:
         numbers, words = len(self.numbers), len(self.words)
-        if len(self.amounts) >= _FEWEST_AMOUNTS:
+        # With no number beside them, cells such as (212) are area codes and not an accountant's losses.
+        if len(self.amounts) >= _FEWEST_AMOUNTS and (numbers or any(own[0] != "(" for own in self.amounts)):
             numbers += len(self.amounts)
         else:
             words += len(self.amounts)

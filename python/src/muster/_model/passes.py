@@ -56,7 +56,12 @@ class Pass:
             raise ValueError("the model was fitted on an array, so it has no names by which to find a file's columns")
         categories = tuple(features[feature] for feature in forest.outline.batches[0].categories)
         self._forest, self._run, self._threads = forest, None if run is None or run._is_left else run, threads
-        self._table = table._replace(features=tuple(features), categories=categories, is_settled=True)
+        self._table = table._replace(
+            features=tuple(features),
+            categories=categories,
+            is_settled=True,
+            values_like_names=_values_like_names(forest.outline, features),
+        )
         self._memory = USUAL_MEMORY if self._run is None else self._run.worker_memory
         self._task_bytes = max(1, _MOST_WORK_OF_A_TASK // forest.outline.tree_count)
         self.pieces = open_settled(source, self._table, min(piece_bytes_for(self._memory), self._task_bytes))
@@ -95,6 +100,16 @@ class Pass:
         if numbers is None:
             warn_of_misses([each for _, noted in done for each in noted])
         return [own for bundle, _ in done for own in bundle]
+
+
+def _values_like_names(outline: Outline, features: Sequence[str]) -> tuple[str, ...]:
+    return tuple(
+        value
+        for batch in outline.batches
+        for feature, ranks in batch.categories.items()
+        for spell in (str, str.lower, str.upper, str.capitalize, str.title)
+        if (value := spell(features[feature])) in ranks.by_value
+    )
 
 
 def _bundled(pieces: Sequence[Piece], fewest: int, most_bytes: float) -> list[list[Piece]]:

@@ -146,6 +146,9 @@ def _own_arrow(column: Any) -> Any:
     try:
         if hasattr(type(column), "to_arrow"):
             return column.to_arrow()
+        if hasattr(column, "cat") and getattr(values := column.cat.categories, "tz", None):
+            codes = column.cat.codes.to_numpy()  # An older PyArrow would drop the zone.
+            return pyarrow.DictionaryArray.from_arrays(codes, pyarrow.array(values), mask=codes < 0)
         return pyarrow.array(column.sparse.to_dense() if hasattr(column, "sparse") else column)
     except (pyarrow.ArrowException, OverflowError, TypeError):
         return None
