@@ -32,7 +32,7 @@ class OversizedRestoreIT extends LocalClusterFixture {
         roomy.delete();
         LocalCluster small = start(1, new Shell(scratch).with("MUSTER_JAVA_OPTS", "-Xmx256m"));
 
-        shell.run("restore --namespace night", backup).fails(1);
+        assertThat(shell.run("restore --namespace night", backup).status()).isOne();
 
         assertThat(small.view().statuses().values())
                 .singleElement()
