@@ -7,6 +7,7 @@ import io
 import pickle
 import warnings
 from decimal import Decimal
+from fractions import Fraction
 
 import numpy
 import pandas
@@ -272,6 +273,12 @@ def test_a_dictionary_may_have_a_gap_among_its_values():
     chunks = [pyarrow.array(own * 20).dictionary_encode(null_encoding="encode") for own in (["a", None], [None, "b"])]
     X, y = pyarrow.table({"code": pyarrow.chunked_array(chunks)}), [0, 9] * 20 + [9, 1] * 20
     assert forest().fit(X, y).predict(X).tolist() == y
+
+
+def test_fractions_are_numbers():
+    X, y = pandas.DataFrame({"x": [Fraction(1, 3), Fraction(2, 3), None, 3]}), [0, 1, 2, 3]
+    model = forest().fit(X, y)
+    assert model.predict(X).tolist() == model.predict(X.astype(float)).tolist() == y
 
 
 def test_a_frame_with_no_rows_is_refused():

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from fractions import Fraction
 from typing import Any, NamedTuple
 
 import numpy
@@ -156,7 +157,7 @@ def _own_arrow(column: Any) -> Any:
 
 def _as_arrow(column: Any) -> Any:
     arrow = _own_arrow(column)
-    return _spelt(column) if arrow is None else arrow
+    return _spelt(float(cell) if isinstance(cell, Fraction) else cell for cell in column) if arrow is None else arrow
 
 
 def _spelt(objects: Iterable[Any]) -> Any:
