@@ -220,6 +220,16 @@ bug whose cause teaches something, and an index by cause.
 - [The promises of 0.7.0, checked on real processes](promises-of-0.7.0.md)
 - [Every feature's speed at the release of 0.7.0](wide-at-the-release.md)
 
+## The work on 0.8.0
+
+- [Bins for features whose detail matters](bins-for-detail.md)
+- [Categories: steady ranks, further columns, and folds that each column chooses](categories-by-one-rule.md)
+- [No part decides for the whole](no-part-decides.md)
+- [One meaning for a cell](one-meaning-for-a-cell.md)
+- [One door to storage](storage-door.md)
+- [Version 8, and what became of version 6](version-8.md)
+- [What a call sees of its driver](what-a-call-sees.md)
+
 ## The code and the manual
 
 - [The layout of the code and the manual](layout.md)

@@ -774,3 +774,114 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 
 - [Monitoring called a party missing while its large reduce was held (D6)](held-reduce-shown-as-missing.md)
 - [A reloaded status page lost a dead node's traffic](reloaded-page-loses-dead-nodes-traffic.md)
+
+## Found in 0.7.0 or later, and not yet sorted
+
+- [A column of over 262,144 values was mostly forgotten](300000-values-are-forgotten.md)
+- [A named worker that passed a set to `get_all` could not be rerun](a-set-of-keys-made-a-rerun-diverge.md)
+- [Unpacking a new release under a running node failed its deployed types' calls](another-releases-jar-failed-deployed-calls.md)
+- [One worker opened a barrier of two](arrive-after-a-given-up-wait.md)
+- [The record of who dropped a namespace went with one node](audit-line-went-with-its-node.md)
+- [A design whose rows all repeat passed for a table of copies](balanced-design-passes-for-copies.md)
+- [By levels, nearly equal features and small noisy tables scored far below exact trees](bins-hide-fine-detail.md)
+- [A burst took a tenant far past its quota](burst-passed-a-tenants-quota.md)
+- [A worker's cache kept too much between lives, and too little of a large value](cache-of-shared-values.md)
+- [A replaced worker, or one on Slurm, read another folder's files](call-runs-in-wrong-folder.md)
+- [Every call drew the same random numbers](calls-draw-same-random-numbers.md)
+- [Calls missed their driver's command line, variables, settings and kind of arrays](calls-miss-drivers-settings.md)
+- [A change inside a fitted tree was ignored after the first prediction](change-inside-a-tree-is-ignored.md)
+- [A checkpoint can cover the lost writes of other workers' tasks](checkpoint-covers-others-lost-writes.md)
+- [A weighted forest depended on how its rows were cut into files](class-weight-model-depends-on-files.md)
+- [A client of 0.6.0 could still lose an item](clients-of-0.6.0-kept-their-faults.md)
+- [Closing a client dropped what its loop over tasks held](closing-dropped-what-a-loop-held.md)
+- [Closing `muster.worker.client()` made a call ten times](closing-lent-client-repeats-call.md)
+- [A column of amounts became a category, and one of postcodes became numbers](column-is-silently-lost.md)
+- [Common values lost either their means or their identity](common-values-lose-their-means-or-names.md)
+- [Ids of copied rows gained importance with no warning](copied-ids-gain-importance-silently.md)
+- [Copied rows made the out-of-bag score too good with no warning](copied-rows-flatter-the-score-with-no-warning.md)
+- [A CSV file beside a Parquet file was fetched many times](csv-beside-parquet-is-fetched-many-times.md)
+- [One worker that had been cut off failed the whole fit](cut-off-worker-fails-fit.md)
+- [The dearest products shared one rank, and low outliers blurred the order](dear-products-share-a-rank.md)
+- [A delete overtook the waiters that a deployed object's change had released](delete-overtook-released-waiters.md)
+- [By levels, a row that was drawn twice counted twice for `min_samples_leaf`](draws-count-as-rows.md)
+- [What a failed fit had left held up the next driver](earlier-fit-holds-up-restart.md)
+- [A category whose values had a few equal rows each was not used](equal-rows-drop-a-category.md)
+- [A flood over many connections held up other runs](flood-over-many-connections.md)
+- [A forest's worker could run code on its driver](forest-worker-runs-code-on-driver.md)
+- [A driver got the result of its forked child's call](forked-child-swaps-results.md)
+- [A model of 0.7.0 refused the Parquet category of durations that it was fitted on](format-1-refuses-its-training-file.md)
+- [A frame's column of Fractions was refused](fractions-are-refused.md)
+- [No file or frame could be fitted on Python 3.9](frames-and-files-fail-on-python-3.9.md)
+- [Frames' columns were handed to NumPy unchecked](frames-go-through-numpy.md)
+- [A task that was handed back in an outage counted as a death](hand-back-in-an-outage-counted-as-a-death.md)
+- [An id that follows the rows' order leaked the label with no warning](id-that-counts-the-rows-gets-no-warning.md)
+- [`INCR` added to a large double's rounded digits](incr-added-to-rounded-digits.md)
+- [joblib's backend ran twice `n_jobs` calls at once](joblib-passes-n-jobs.md)
+- [Some kept CSV cells changed, and long ids became floats](kept-cells-change.md)
+- [A slow last call withheld the results of its batch](last-call-holds-its-batch.md)
+- [The latency of calls counted a run's waits](latency-counts-runs-waits.md)
+- [A thread that a call had left kept its worker's job running](left-thread-keeps-job.md)
+- [The advised lifecycle rule deleted a large model's trees](lifecycle-rule-deletes-large-model.md)
+- [LightGBM lost features when each rank held its own partition](lightgbm-bins-come-from-one-rank.md)
+- [A monitor's token killed every node](limited-token-filled-the-directory.md)
+- [Links between nodes outlived the certificate that had proved them](links-outlived-their-authority.md)
+- [A source's listing silently left out partitions](listings-drop-rows.md)
+- [predict_to invented rows in a CSV file of one column](lone-column-shifts-predictions.md)
+- [A damaged working file changed the model, and a lost one discarded every tree](lost-file-discards-forest.md)
+- [A CSV file that lacked the feature T got the cells of t for it](missing-column-takes-its-namesake.md)
+- [More workers refused a category that fewer had accepted](more-workers-refuse-a-category.md)
+- [A namespace's restore silently reset the fields of deployed types](namespace-restore-loses-fields.md)
+- [A tenant passed its quota without bound, through new namespaces](new-namespaces-passed-tenants-quota.md)
+- [One order could not hold the odds of many classes](one-order-for-many-classes.md)
+- [One `put-all` stalled the whole cluster](one-put-all-stalls-the-cluster.md)
+- [The open bugs of runs and forests](open-bugs-of-runs-and-forests.md)
+- [The open bugs of the store at its limits](open-bugs-of-the-store.md)
+- [The one replica that still had the lost calls was overwritten in silence](overruled-replica-is-overwritten.md)
+- [Passing faults of storage failed calls, and a silent storage hung them](passing-faults-of-storage.md)
+- [`PING` aborted a Redis transaction](ping-aborted-a-transaction.md)
+- [What the JVM printed went into a piped backup](piped-backup-takes-in-jvm-log.md)
+- [The pipeline could not be pickled on NumPy 1](pipeline-cannot-be-pickled-on-numpy-1.md)
+- [Five ways in which a deployed type's fields came back otherwise](plain-data-came-back-otherwise.md)
+- [Postcodes such as 1012 AB were refused as amounts](postcodes-are-refused-as-amounts.md)
+- [`predict_to` dropped rows, rounded ids and wrapped dates](predict-to-changes-rows-and-cells.md)
+- [Two runs shared a counter through the Redis port](redis-password-was-ignored.md)
+- [A named call that was repeated after `to_thread` counted twice](repeat-of-another-threads-call.md)
+- [A rerun dropped the write for an item that it had received](rerun-drops-the-write-for-an-item.md)
+- [A named `poll` passed over the item that its own earlier try held](rerun-polls-past-its-items.md)
+- [A node that was down when a token was removed took it back](restart-forgot-a-withdrawn-token.md)
+- [A driver with other cores or memory grew every tree again](restart-on-other-cores-begins-again.md)
+- [A restarted driver got the old input's totals](restarted-driver-gets-old-totals.md)
+- [A restore from a named pipe closed the cluster](restore-from-named-pipe-closes-cluster.md)
+- [A namespace's restore was refused for another's large item](restore-refused-for-others-large-item.md)
+- [A restored copy of a run deleted the live original's files](restored-copy-deletes-originals-files.md)
+- [After a restore, a dead run was shown as running](restored-dead-run-stays-running.md)
+- [A run said `finished` though its calls were dropped, or its driver had failed](run-says-finished-wrongly.md)
+- [Salvage silently dropped a namespace that had once been restored](salvage-drops-restored-namespace.md)
+- [Salvage could overwrite an outvoted copy](salvage-overwrites-outvoted-copy.md)
+- [The same rows got other predictions from a file, a frame or the pipeline](same-rows-get-other-predictions.md)
+- [`save` replaced a good model with one that `load` refused](saved-model-cannot-be-loaded.md)
+- [A call got a script's class half reset, or before it had its hash](scripts-class-is-half-made.md)
+- [A full panel lost its shops' levels, and races' ids leaked their results](seasons-hide-the-shops.md)
+- [A secured run denied every result of over 16 MiB](secured-run-denies-large-results.md)
+- [The shipped timer could never take a backup](shipped-timer-takes-no-backup.md)
+- [Two changes of one key swapped places in a side-by-side block](side-by-side-changes-swapped.md)
+- [Sixteen files decided whether a column is a category](sixteen-files-decide-a-columns-kind.md)
+- [A namespace's restore spent its leases](slow-restore-spends-leases.md)
+- [A Slurm job that one of its partitions allowed was cancelled](slurm-job-of-two-partitions.md)
+- [Threads changed the last bits of a sparse matrix's predictions](sparse-predictions-depend-on-threads.md)
+- [Workers ran other code after a folder was swapped before `import muster`](swapped-folder-runs-other-code.md)
+- [Partitions of Delta Lake, Hudi and Iceberg were read with their outdated files](tables-with-logs-are-read.md)
+- [A worker began a task long after its limit](task-began-after-its-limit.md)
+- [One tenant deleted the others' records, and saw their sizes](tenants-reached-each-other.md)
+- [The timer deleted a lost cluster's last backups](timer-deletes-other-clusters-backups.md)
+- [A Java worker that lent its arrays failed on tiny tasks](tiny-tasks-kept-their-loans.md)
+- [Working tokens stood in a node's log and in a run's record](tokens-in-logs-and-records.md)
+- [A whole tree that drew no row was grown on all of them](tree-that-draws-no-row-takes-all.md)
+- [Two wrong disks of five lost confirmed calls](two-wrong-disks-of-five.md)
+- [Unpacking a release under a running node failed its deployed types](unpacking-breaks-deployed-types.md)
+- [The previous release started on a folder that it could not replay](unpinned-folder-held-new-entries.md)
+- [Waiters filled a quota, and kept out the call that would release them](waiters-kept-out-their-put.md)
+- [A warm start counted trees of another table as out of bag](warm-start-scores-trees-of-another-table.md)
+- [A local worker that started in an outage failed its run](worker-in-outage-fails-run.md)
+- [A worker's event and path stayed in its environment](workers-event-leaks-into-calls.md)
+- [A category of times with a zone got different predictions from different sources](zoned-times-differ.md)
