@@ -14,7 +14,7 @@ Every request to an asynchronous store passes `_Store.ask`, which counts the byt
 | Question | Choice | Why not the others |
 |---|---|---|
 | How to have no cached listings | An instance of our own for each asynchronous store, with its cache switched off. Others' caches are cleared before each request. | Clearing a shared cache races with other threads, which is how s3fs 2026.6.0 lost rows with no fault. The option `use_listings_cache` reaches the clients of some file systems, and fsspec's FTP reads its own cache back. |
-| How to expand a glob | Level by level, with `ls`, 16 folders at once. Below `**` or a matching folder, an object store gets one flat listing. | fsspec's walk passes over every `OSError`, and s3fs does not take `on_error`. The cost is that a level is listed whole, where s3fs would use the glob's prefix. |
+| How to expand a glob | Level by level, with `ls`, 16 folders at once. Below `**` or a matching folder, an object store gets one flat listing. | fsspec's walk passes over every `OSError`, and s3fs does not take `on_error`. The cost is that a level is listed whole, except the first on S3, which is listed by the glob's prefix. |
 | Who tries again | The door, and botocore's five tries. s3fs's own are switched off. | With all three, one silent read took 125 tries of 15 s. With only the door's, one failed page would repeat a whole listing, and one failed part a whole upload. |
 | When to give up a silent request | After 30 s, and the time of all bytes under way at 128 KiB/s | A fixed limit fails slow links, where a small request queues behind large ones. Listings and copies have no known size, so they are left to the client's limits on silence. |
 | When the minute ends | A minute after the request's start, at least 30 s after its first failure, and later while other requests succeed | From the start alone, a long upload would get no second try. Without the last rule, switching off s3fs's tries would make a throttled store fail fits that it did not fail before. |

@@ -161,3 +161,29 @@ def test_a_large_model_lies_apart_from_the_working_files_and_is_checked(run, tmp
         flip(path)
     with pytest.raises(LostError, match="damaged"):
         nodes_of(second)
+
+
+@pytest.mark.filterwarnings("ignore:every tree drew")
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_a_large_model_keeps_no_file_that_was_damaged_during_its_fit(run, tmp_path, monkeypatch, is_copy):
+    def job():
+        forest = fitted(night, oob_score=True, max_depth=5)
+        return nodes_of(forest), forest.oob_prediction_.tobytes()
+
+    def copy_to(place, other, copy_to=Place.copy_to):
+        copy_to(place, other)
+        if next(copies) == number:
+            for spoilt in [other] if is_copy else [place, other]:
+                flip(spoilt.path)
+
+    monkeypatch.setattr(harvest, "_MOST_FETCHED_BYTES", -1)
+    monkeypatch.setattr(shelf, "_LARGE_BYTES", 0)
+    monkeypatch.setattr(shelf, "_CHECKED_BYTES_AT_ONCE", 500)
+    monkeypatch.setattr(Place, "copy_to", copy_to)
+    with on_threads(storage=tmp_path) as night:
+        copies, number = itertools.count(), None
+        expected, count = job(), next(copies)
+        assert count >= 2
+        for number in range(count):
+            copies = itertools.count()
+            assert job() == expected, number

@@ -5,6 +5,7 @@ import glob
 import os
 import random
 import threading
+import uuid
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -99,7 +100,7 @@ TABLES = {
     "Delta Lake": ["day=1/hour=1/0.csv", "_delta_log/0.json"],
     "Hudi": ["day=1/hour=1/0.csv", ".hoodie/hoodie.properties"],
     "a Spark stream": ["day=1/hour=1/0.csv", "_spark_metadata/0"],
-    "Iceberg": ["data/day=1/hour=1/0.csv", "metadata/2-c7e2.metadata.json"],
+    "Iceberg": ["data/day=1/hour=1/0.csv", "metadata/00002-c7e2.metadata.json"],
 }
 
 
@@ -108,11 +109,24 @@ def test_no_part_of_a_table_with_a_log_is_read_but_by_its_files_names(root, kind
     make(root, *(f"table/{name}" for name in TABLES[kind]), "plain/day=1/0.csv", "plain/data/0.csv")
     names = f"table/{TABLES[kind][0]}".split("/")
     for depth in range(len(names)):
-        for rest in "", "*", "**/*.csv", "*/" * (len(names) - depth - 1) + "0.cs?":
+        for rest in "", "*", "**/*.csv", f"{names[depth][0]}*", "*/" * (len(names) - depth - 1) + "0.cs?":
             with pytest.raises(ValueError, match=f"a table of {kind}, which keeps outdated files"):
                 listed(root, "/".join([*names[:depth], rest]))
     assert listed(root, "/".join(names)) == ["/".join(names)]
     assert len(listed(root, "plain/day=1", "*/data/0.csv")) == 2
+
+
+@pytest.mark.parametrize(
+    "version",
+    ["v3", "v3.gz", f"00003-{uuid.UUID(int=3)}", f"v3-{uuid.UUID(int=3)}", uuid.UUID(int=3), "train", "2027-01-10"],
+)
+def test_iceberg_is_known_by_the_names_of_its_versions(tmp_path, version):
+    make(root := f"file://{tmp_path}", "data/0.csv", f"metadata/{version}.metadata.json")
+    if version in ("train", "2027-01-10"):
+        assert listed(root, "data/*.csv") == ["data/0.csv"]
+    else:
+        with pytest.raises(ValueError, match="Iceberg"):
+            listed(root, "data/*.csv")
 
 
 def test_a_partition_of_hudi_is_known_by_its_own_marker(root):
@@ -137,6 +151,23 @@ def test_a_web_servers_failure_is_not_taken_for_a_missing_folder(tmp_path):
             assert listed(root, "day-1/0.csv") == ["day-1/0.csv"]
             assert listed(root, "day-*/*.csv") == ["day-1/0.csv", "day-2/0.csv"]
             assert Place.of(f"{root}/day-2/0.csv").read_range(2, 7) == b"label"
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("path", ["/export/", "/export?signature=ab/"])
+def test_a_web_address_keeps_its_last_slash(tmp_path, path):
+    class Exact(SimpleHTTPRequestHandler):
+        def send_head(self):
+            self.path = "/0.csv" if self.path == path else "/missing"
+            return super().send_head()
+
+    make(str(tmp_path), "0.csv")
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(Exact, directory=tmp_path)) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            (file,) = files_in(f"http://127.0.0.1:{server.server_port}{path}")
+            assert Place.of(file.url).read() == b"a,label\n1,x\n"
         finally:
             server.shutdown()
 

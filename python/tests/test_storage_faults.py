@@ -89,6 +89,15 @@ def test_a_listing_is_whole_or_an_error_if_one_request_fails_for_good(lab, monke
     assert errors >= 5
 
 
+def test_a_role_that_may_list_only_a_globs_prefix_reads_it(lab, caplog):
+    def as_role(request):
+        return "refusal" if "list-type" in request and "/sales/day=" not in request else None
+
+    lab.proxy.fault_for = as_role
+    assert [file.url.rpartition("/")[2] for file in files_in(f"{lab.url}/sales/day=*/0.*")] == ["0.parquet", "0.csv"]
+    assert caplog.text.count("may not be listed") == 1
+
+
 def test_a_silent_store_is_given_up_though_its_client_would_wait(lab, monkeypatch, caplog):
     monkeypatch.setitem(fsspec.config.conf["s3"], "config_kwargs", {"read_timeout": 3600})
     monkeypatch.setattr(systems, "SILENT_SECONDS", 0.1)

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 from .._client import Client
 from .._run import storage
 from .._run.board import patiently
-from .._run.pickling import digest_of
+from .._run.pickling import digest_of, digest_of_joined
 from .._run.threads import Threads, map_on_threads, settle
 from .._storage import LostError as LostError
 from . import plain
@@ -35,7 +35,8 @@ _PREFIX = "muster-forest-"
 #: As long as a run is kept by default.
 _ABANDONED_AFTER_SECONDS = 7 * 24 * 3600
 _LARGE_BYTES = 32 << 10
-_COPIES_AT_ONCE = 32
+#: Together a small part of a driver's memory.
+_COPIES_AT_ONCE, _CHECKED_BYTES_AT_ONCE = 32, 4 << 20
 #: The cluster keeps chunks in several maps, so that several groups share them.
 _CHUNK_BYTES, _MAPS = 1 << 20, 8
 _MARKER = "marker"
@@ -199,9 +200,23 @@ class StorageShelf(SharedShelf):
         url, _, own = self.folder.rpartition("/")
         kept = StorageShelf(f"{url}/model-of-{own}")
         here, there = storage.place_of(self.folder), storage.place_of(kept.folder)
-        names = [parcel.partition(":")[0] for parcel in parcels]
+
+        def copy(parcel: str) -> None:
+            """Checks the copy, since this is the last moment at which the fit can make it again."""
+            name, _, digest = parcel.partition(":")
+            (here / name).copy_to(there / name)
+            size, step = int(name.partition("-")[2]), _CHECKED_BYTES_AT_ONCE
+            for _attempt in range(MOST_READINGS):
+                pieces = (kept.read(name, start, min(size, start + step)) for start in range(0, size, step))
+                if (there / name).details().get("size") == size and digest_of_joined(pieces) == digest:
+                    return
+            kept.delete(name)
+            raise LostError(f"the forest's file {name} is damaged")
+
         try:
-            map_on_threads("muster-forest", _COPIES_AT_ONCE, lambda name: (here / name).copy_to(there / name), names)
+            map_on_threads("muster-forest", _COPIES_AT_ONCE, copy, parcels)
+        except LostError:
+            raise
         except FileNotFoundError as error:
             raise LostError(f"one of the forest's files is gone from storage: {error}") from None
         return kept

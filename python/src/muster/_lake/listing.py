@@ -103,7 +103,7 @@ def _files_at(source: _Source, details: Details | None, logs: Logs) -> list[File
             found = search.files_matching(root := place.at(start), place.path.removeprefix(start))
         else:
             raise FileNotFoundError
-        logs.refuse(root, [entry["name"] for entry in found], search.hidden)
+        logs.refuse(root, [entry["name"] for entry in found], search)
     if not found and not is_file:
         raise FileNotFoundError(f"{url} has no files, leaving out those whose names begin with _ or a dot")
     return [File.of(source.url_of(own["name"]), own) for own in sorted(found, key=lambda entry: entry["name"])]

@@ -4,14 +4,17 @@ from __future__ import annotations
 
 import logging
 import posixpath
+import re
 import threading
 from collections.abc import Iterable, Iterator
 
 from .._storage import Place
+from .._storage.globs import Search
 
 #: By what their hidden names begin with.
 _LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "_spark_metadata": "a Spark stream"}
-_ENDS_OF_ICEBERGS = (".metadata.json", ".metadata.json.gz")
+#: Its writers name a version by its number, by a UUID, or by both.
+_OF_ICEBERG = re.compile(r"(v\d+|\d{5}-.+|.*\w{8}(-\w{4}){3}-\w{12})(\.gz)?\.metadata\.json(\.gz)?")
 _UNSEEN = "%s may not be listed. If it holds a table such as Delta Lake's, outdated files are read too"
 
 
@@ -19,16 +22,18 @@ class Logs:
     """Of one file system. It lists each folder above the sources once."""
 
     def __init__(self) -> None:
-        self._listed: dict[str, list[str]] = {}
+        self._listed: dict[tuple[str, ...], list[str]] = {}
         self._listing = threading.Lock()
 
-    def refuse(self, root: Place, files: Iterable[str], hidden: Iterable[str]) -> None:
-        """For the files that a search has found below that root, and the hidden paths that it has passed."""
+    def refuse(self, root: Place, files: Iterable[str], search: Search) -> None:
+        """For the files that the search has found below that root."""
         folders = {above for folder in set(map(posixpath.dirname, files)) for above in _with_all_above(folder)}
-        hidden, above = list(hidden), root
+        hidden, above = list(search.hidden), root
+        if search.is_narrowed:
+            hidden += self._paths_in(root, *_LOGS, warns=True)
         while "=" in posixpath.basename(above.path):
             above = above.parent
-            hidden += self._paths_in(above, is_above_partition=True)
+            hidden += self._paths_in(above, "", warns=True)
         for folder, name in map(posixpath.split, sorted(hidden)):
             for log, kind in _LOGS.items():
                 if name.startswith(log) and folder in folders:
@@ -36,20 +41,21 @@ class Logs:
         for table, name in map(posixpath.split, sorted(folders)):
             may_be_iceberg = name == "data" and (table or not root.system.has_buckets)
             if may_be_iceberg and any(
-                own.endswith(_ENDS_OF_ICEBERGS) for own in self._paths_in(root.at(table) / "metadata")
+                _OF_ICEBERG.fullmatch(posixpath.basename(own))
+                for own in self._paths_in(root.at(table) / "metadata", "")
             ):
                 raise _refusal("Iceberg", table)
 
-    def _paths_in(self, folder: Place, is_above_partition: bool = False) -> list[str]:
+    def _paths_in(self, folder: Place, *prefixes: str, warns: bool = False) -> list[str]:
         with self._listing:
-            if folder.path not in self._listed:
+            if (key := (folder.path, *prefixes)) not in self._listed:
                 try:
-                    self._listed[folder.path] = [entry["name"] for entry in folder.entries().values()]
+                    self._listed[key] = [entry["name"] for own in prefixes for entry in folder.entries(own).values()]
                 except PermissionError:  # A role may be allowed only its own partitions.
-                    if is_above_partition:
+                    if warns:
                         logging.getLogger("muster").warning(_UNSEEN, folder.path)
-                    self._listed[folder.path] = []
-            return self._listed[folder.path]
+                    self._listed[key] = []
+            return self._listed[key]
 
 
 def _with_all_above(folder: str) -> Iterator[str]:

@@ -11,7 +11,7 @@ import sys
 import threading
 from abc import ABCMeta
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from types import FunctionType
@@ -96,6 +96,14 @@ class Classes:
 
 def digest_of(data: bytes | memoryview) -> str:
     return hashlib.sha256(data).hexdigest()[:32]
+
+
+def digest_of_joined(pieces: Iterable[bytes]) -> str:
+    """The same, of data that need not be in memory all at once."""
+    digest = hashlib.sha256()
+    for piece in pieces:
+        digest.update(piece)
+    return digest.hexdigest()[:32]
 
 
 def size_of(pickled: Parts) -> int:

@@ -6,9 +6,10 @@ import posixpath
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase
+from functools import partial
 from typing import Callable
 
-from .places import WILDCARD, Details, Place
+from .places import ON_THE_WEB, WILDCARD, Details, Place
 from .systems import covered_by
 
 REQUESTS_AT_ONCE = 16
@@ -16,8 +17,7 @@ REQUESTS_AT_ONCE = 16
 
 def root_of(path: str) -> str | None:
     """The folder in which a glob's first wildcard stands, or None if it has none. On the web, `?` begins a query."""
-    is_on_web = path.startswith(("http://", "https://"))
-    wildcard = WILDCARD.search(path.partition("?")[0] if is_on_web else path)
+    wildcard = WILDCARD.search(path.partition("?")[0] if path.startswith(ON_THE_WEB) else path)
     return wildcard and posixpath.dirname(path[: wildcard.start()] + "x")
 
 
@@ -28,6 +28,8 @@ class Search:
         self._is_hidden = is_hidden
         #: The paths that it has left out.
         self.hidden: set[str] = set()
+        #: Whether it has asked its start only for the names that begin as the glob does, and so passed no hidden ones.
+        self.is_narrowed = False
 
     def files_under(self, place: Place) -> list[Details]:
         if not place.system.has_buckets:
@@ -47,10 +49,14 @@ class Search:
         if any("**" in part and part != "**" for part in parts):
             raise ValueError("** must stand alone between slashes")
         found: list[Details] = [{"name": root.path, "type": "directory"}]
+        # The folder may be vast, and a role may be allowed only that prefix.
+        prefix = WILDCARD.split(parts[0])[0] if root.lists_by_prefix else ""
+        self.is_narrowed = bool(prefix)
         with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
             for part in parts[: parts.index("**")] if "**" in parts else parts:
                 folders = [root.at(entry["name"]) for entry in found if entry["type"] == "directory"]
-                found = _joined(threads.map(self._matches, folders, [part] * len(folders)))
+                found = _joined(threads.map(partial(self._matches, part, prefix), folders))
+                prefix = ""
             folders = [root.at(entry["name"]) for entry in found if entry["type"] == "directory"]
             below = _joined(threads.map(self.files_under, folders))
         if "**" not in parts:
@@ -59,8 +65,8 @@ class Search:
         is_covered = covered_by("/".join(parts[parts.index("**") :])).match
         return [entry for entry in below if is_covered("/".join(_names_in(entry["name"])[depth:]))]
 
-    def _matches(self, folder: Place, part: str) -> list[Details]:
-        named = [(posixpath.basename(entry["name"]), entry) for entry in self._shown(folder)]
+    def _matches(self, part: str, prefix: str, folder: Place) -> list[Details]:
+        named = [(posixpath.basename(entry["name"]), entry) for entry in self._shown(folder, prefix)]
         found = [own for name, own in named if name == part] or [own for name, own in named if fnmatchcase(name, part)]
         return [_followed(folder, entry) for entry in found]
 
@@ -71,8 +77,8 @@ class Search:
             self.files_under(folder.at(own["name"])) if own["type"] == "directory" else [own] for own in followed
         )
 
-    def _shown(self, folder: Place) -> Iterator[Details]:
-        for entry in folder.children():
+    def _shown(self, folder: Place, prefix: str = "") -> Iterator[Details]:
+        for entry in folder.children(prefix):
             if self._is_hidden(posixpath.basename(entry["name"])):
                 self.hidden.add(entry["name"])
             else:

@@ -20,6 +20,7 @@ T = TypeVar("T")
 Details = dict[str, Any]
 
 WILDCARD = re.compile(r"[*?[]")
+ON_THE_WEB = ("http://", "https://")
 #: More is moved in several requests, so that it is never all copied, nor all repeated.
 MOST_BYTES_AT_ONCE = 32 << 20
 _DELETED_BY_ONE_REQUEST, _DELETES_AT_ONCE = 1000, 16
@@ -38,7 +39,7 @@ class Place(NamedTuple):
     def of(url: str, patience: Patience = "full") -> Place:
         system = System(url)
         path = despite_failures(system, "opening its file system", system.open, patience)
-        return Place(system, path.rstrip("/") or path, patience)
+        return Place(system, path if path.startswith(ON_THE_WEB) else path.rstrip("/") or path, patience)
 
     @property
     def parent(self) -> Place:
@@ -60,17 +61,27 @@ class Place(NamedTuple):
             return dict(self._ask("looking for", "info"))
         return {}
 
-    def children(self) -> list[Details]:
-        """All of them, or an error. In an object store a file and a folder may have one name."""
+    @property
+    def lists_by_prefix(self) -> bool:
+        return self.system.is_s3 and bool(self.path.strip("/"))
+
+    def children(self, prefix: str = "") -> list[Details]:
+        """All of them, or an error. In an object store a file and a folder may have one name.
+
+        Where it `lists_by_prefix`, a prefix leaves out those whose names begin otherwise.
+        """
         own = self.path.strip("/")
-        listed = self._ask("listing", "ls", detail=True, size=None)
+        if prefix and self.lists_by_prefix:
+            listed = self._ask("listing", "ls_by_prefix", prefix=prefix, size=None)
+        else:
+            listed = self._ask("listing", "ls", detail=True, size=None)
         found = ({**entry, "name": entry["name"].rstrip("/")} for entry in listed)
         return [each for each in found if (name := each["name"].strip("/")) != own and posixpath.dirname(name) == own]
 
-    def entries(self) -> dict[str, Details]:
+    def entries(self, prefix: str = "") -> dict[str, Details]:
         """The children by their own names. There are none if it is missing."""
         with suppress(FileNotFoundError, NotADirectoryError):
-            return {posixpath.basename(entry["name"]): entry for entry in self.children()}
+            return {posixpath.basename(entry["name"]): entry for entry in self.children(prefix)}
         return {}
 
     def objects(self) -> list[Details]:
@@ -102,8 +113,9 @@ class Place(NamedTuple):
         ask = partial(self.system.ask, size=sum(ends) - sum(starts))
 
         def request() -> dict[int, bytes]:
-            if len(ranges) == 1:
-                answers = [ask("cat_file", self.path, start=starts[0], end=ends[0])]
+            if len(ranges) == 1 or not self.system.is_asynchronous:
+                fetch = partial(ask, "cat_file", self.path, **self.system.for_a_range)
+                answers = [fetch(start=start, end=end) for start, end in ranges]
             else:
                 answers = ask("cat_ranges", [self.path] * len(ranges), starts, ends)
             for answer in answers:

@@ -70,14 +70,15 @@ def despite_failures(system: System, doing: str, request: Callable[[], T], patie
 
 
 def _unmasked(error: Exception) -> Exception:
-    """fsspec says that a file on a web server is missing whatever went wrong."""
+    """fsspec says that a file on a web server or an FTP server is missing whatever went wrong."""
     cause = error.__cause__
     if (
         type(error) is FileNotFoundError
         and isinstance(cause, Exception)
-        and type(cause).__module__.startswith("aiohttp")
+        and type(cause).__module__.startswith(("aiohttp", "ftplib"))
     ):
-        error = error if getattr(cause, "status", None) in (404, 410) else cause
+        is_missing = getattr(cause, "status", None) in (404, 410) or type(cause).__name__ == "error_perm"
+        error = error if is_missing else cause
     return PermissionError(str(error)) if getattr(error, "status", None) in (401, 403) else error
 
 

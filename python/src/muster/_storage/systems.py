@@ -10,8 +10,11 @@ import tempfile
 import threading
 import time
 import weakref
+from contextlib import nullcontext
 from functools import cache
 from typing import Any
+
+from .ftp import make_strict
 
 #: A request is given up after so long, and after the time that the bytes under way would take at so slow a rate.
 SILENT_SECONDS, _SLOWEST_BYTES_A_SECOND = 30.0, 128 << 10
@@ -29,6 +32,8 @@ class _Store:
 
     def reopen(self) -> None:
         """An instance of its own shares no listings with the user's, and looks for its credentials afresh."""
+        from fsspec.asyn import sync_wrapper
+
         with self._changing:
             if time.monotonic() >= self._opened_at + _SHORTEST_LIFE_SECONDS:
                 model = self._model
@@ -36,6 +41,8 @@ class _Store:
                 files.dircache.use_listings_cache = False
                 if "s3" in files.protocol:  # botocore tries five times. Both together would outlast a silence for long.
                     files.retries = 1
+                    # Its `find` takes a prefix only in the newest releases, and has no room for two entries of a name.
+                    files.ls_by_prefix = sync_wrapper(files._lsdir, files)
                 self.files, self._opened_at = files, time.monotonic()
 
     def ask(self, method: str, arguments: tuple[Any, ...], options: dict[str, Any], size: int | None) -> Any:
@@ -56,6 +63,8 @@ class _Store:
 
 #: By fsspec's token, which tells processes and settings apart.
 _stores: dict[str, _Store] = {}
+#: Any other file system may have a single connection or open file, so its requests take turns.
+_turns: dict[str, threading.RLock] = {}
 
 
 class System:
@@ -71,9 +80,14 @@ class System:
 
     def open(self) -> str:
         """Gives the URL's path."""
-        import fsspec
+        self._opened()
+        return self._path
 
-        if self._files is None:
+    def _opened(self) -> Any:
+        import fsspec
+        from fsspec.implementations.arrow import ArrowFSWrapper
+
+        if (files := self._files) is None:
             links, options = self._without_caches()
             self._last = fsspec.url_to_fs(links[-1])[0] if links[1:] else None
             if self._last is not None:  # An archive is read as it is opened.
@@ -81,24 +95,30 @@ class System:
             files, self._path = fsspec.url_to_fs("::".join(links), **options)
             if files.async_impl and len(links) == 1:
                 self._store = _stores.get(files._fs_token) or _stores.setdefault(files._fs_token, _Store(files))
-            self._files = files
+            if isinstance(files, fsspec.get_filesystem_class("ftp")):
+                make_strict(files)
+            self.is_asynchronous = bool(files.async_impl)
             self.is_local = type(files) is fsspec.get_filesystem_class("file")
             #: Such a store needs no folders, and would make the bucket instead. Its driver splits that off each path.
             self.has_buckets = hasattr(_chain_of(files)[-1], "split_path")
             self.takes_whole_files = self._store is not None and self.has_buckets
             self.is_s3 = self._store is not None and "s3" in files.protocol
             self.for_one_request = _for_one_request(files.__class__)
-        return self._path
+            #: Otherwise HDFS opens a mere stream for a range that starts at 0, and then tries to seek in it.
+            self.for_a_range = {"seekable": True} if isinstance(files, ArrowFSWrapper) else {}
+            self._files = files
+        return files
 
     def ask(self, method: str, *arguments: Any, size: int | None = 0, **options: Any) -> Any:
         """Makes one request, which moves so many bytes. With None, only the file system's own time limits hold."""
         if self._store is not None:
             return self._store.ask(method, arguments, options, size)
-        self.open()
-        files = self._files
-        for link in _chain_of(files):
-            _forget_listings(link)
-        return getattr(files, method)(*arguments, **options)
+        chain = _chain_of(files := self._files or self._opened())
+        is_shareable = self.is_local or self.is_asynchronous
+        with nullcontext() if is_shareable else _turns.setdefault(chain[-1]._fs_token, threading.RLock()):
+            for link in chain:
+                _forget_listings(link)
+            return getattr(files, method)(*arguments, **options)
 
     @property
     def answered_at(self) -> float:
@@ -109,8 +129,8 @@ class System:
         if self._store is not None:
             if needs_credentials:
                 self._store.reopen()
-        elif self._files is not None and not self.is_on_disk:
-            type(self._last or self._files).clear_instance_cache()
+        elif (files := self._files) is not None and not self.is_on_disk:
+            type(self._last or files).clear_instance_cache()
             self._files = None
 
     def _without_caches(self) -> tuple[list[str], dict[str, Any]]:
@@ -184,9 +204,11 @@ def _forget_listings(files: Any) -> None:
 
 
 def _chain_of(files: Any) -> list[Any]:
+    from fsspec import AbstractFileSystem
+
     chain = [files]
-    while "fs" in vars(chain[-1]):
-        chain.append(chain[-1].fs)
+    while isinstance(inner := vars(chain[-1]).get("fs"), AbstractFileSystem):
+        chain.append(inner)
     return chain
 
 
