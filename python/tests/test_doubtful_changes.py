@@ -119,6 +119,16 @@ def test_nor_when_the_item_is_received_by_name_or_on_another_thread(run, client)
             add(ada)
 
 
+def test_another_thread_can_end_a_lease_that_has_a_time_to_live(run, client):
+    client.queue("files").put("a")
+    with muster.Client(namespace=run, name="ada") as ada, ThreadPoolExecutor() as pool:
+        lease = client.queue("files").receive(ttl=600).lease
+        with is_refused(FOR_AN_ITEM):
+            add(ada)
+        pool.submit(client.queue("files").confirm, lease).result()
+        assert add(ada) == 1
+
+
 def test_an_item_binds_the_task_that_holds_it_and_no_other(run, client):
     async def work():
         async with muster.AsyncClient(namespace=run) as plain, muster.AsyncClient(namespace=run, name="ada") as ada:

@@ -5,7 +5,7 @@ from __future__ import annotations
 from contextvars import ContextVar
 from itertools import count
 from time import monotonic
-from weakref import ref
+from weakref import WeakValueDictionary, ref
 
 from ._engine.leases import HeldLeases, LeaseName
 from ._typing import NamedTuple
@@ -23,6 +23,7 @@ class Receipt:
         self.serial = next_serial()
         self._held = ref(held)
         self._ends_at = monotonic() + ttl
+        _receipts[lease] = self
 
     def is_held(self) -> bool:
         held = self._held()
@@ -43,10 +44,13 @@ class _Holdings(NamedTuple):
 
 
 _holdings: ContextVar[_Holdings] = ContextVar("muster-items")
+#: Any thread may end a lease, and not only one that holds its item.
+_receipts: WeakValueDictionary[LeaseName, Receipt] = WeakValueDictionary()
 
 
 def forget(lease: LeaseName) -> None:
-    if (holdings := _holdings.get(None)) is not None and (receipt := holdings.receipts.pop(lease, None)):
+    own = _holdings.get(_Holdings({}, 0)).receipts.pop(lease, None)
+    if receipt := own or _receipts.get(lease):
         receipt.is_ended = True
 
 

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 record ChangeScope(@Nullable String key, @Nullable String family) {
     private static final ChangeScope WHOLE = new ChangeScope(null, null);
     private static final ChangeScope COUNTING = new ChangeScope(null, "counting");
-    private static final Set<String> COUNTS = Set.of("add", "get-and-add", "count-down", "arrive", "contribute");
+    private static final Set<String> COUNTS =
+            Set.of("counter add", "counter get-and-add", "latch count-down", "barrier arrive", "allreduce contribute");
 
     static ChangeScope of(String type, String method, @Nullable Object[] arguments) {
         if (!type.equals("map")) {
-            return COUNTS.contains(method) ? COUNTING : WHOLE;
+            return COUNTS.contains(type + " " + method) ? COUNTING : WHOLE;
         }
         String key = arguments.length > 0 && arguments[0] instanceof String text ? text : null;
         int howAt = key == null ? 1 : 2;
