@@ -6,6 +6,6 @@
 
 **Cause.** A worker neither forks nor runs the script, and nothing carried these.
 
-**Fix.** They travel with the call or its setting. [What a call sees](../what-a-call-sees.md) has the design, its cost, and what still stays behind.
+**Fix.** They travel with the call or its setting, except for assignments such as `config.RATE = 2`. Carrying those broke sound programs and was undone, so that part is open. [What a call sees](../what-a-call-sees.md) has the design, its cost, and what still stays behind.
 
 **Test.** `test_run_surroundings.py::test_a_drawn_program_prints_what_it_prints_with_a_process_pool`, and the tests of arrays, variables and the command line there.

@@ -77,16 +77,6 @@ INGREDIENTS = {
         "run.client.value('votes').set(numpy.array([1, 2]))\n"
         "show([each(*call) for call in draw.sample([(total,), (total, run.client), (lent_total,)], 3)])",
     ),
-    "assigned settings": (
-        "def bill(): return config.RATE, config.COLUMNS, getattr(config, 'EXTRA', None), billing.RATE, billing.TOTAL",
-        "config.RATE = draw.randrange(1, 4); config.COLUMNS = ['a']; config.EXTRA = None; show(each(bill))\n"
-        "config.COLUMNS.append('b'); show(each(bill))",
-    ),
-    "changes in place": (
-        "def options(): return config.OPTIONS, billing.limit(), billing.FIRST_LIMIT",
-        "config.OPTIONS['limits']['most'] = draw.random(); show(each(options))",
-    ),
-    "a setter": ("def tax(): return config.TAX", "config.set_tax(draw.random()); show(each(tax))"),
     "a module's own state": (
         "def model(): return config.model(), billing.connection(), config.start('log')",
         "model(); show(each(model))",
@@ -105,11 +95,6 @@ FILES = {
     "plugins/plugin.py": "NAME = 'plugin'",
     "billing.py": """
 import config, threading
-from config import OPTIONS, RATE
-FIRST_LIMIT = OPTIONS['limits']['most']
-def limit(options=OPTIONS):
-    return options['limits']['most']
-TOTAL = 100 * RATE
 def connect():
     config.CONNECTION, config.IS_CONNECTED = threading.Lock(), True
 def connection():
@@ -120,17 +105,14 @@ def connection():
 import argparse, threading
 parser = argparse.ArgumentParser()
 parser.add_argument("--day", default="today")
-DAY, RATE, COLUMNS, LOADED, _lock = parser.parse_known_args()[0].day, 1, [], False, None
-TAX, CONNECTION, IS_CONNECTED = 0, None, False
-OPTIONS, STARTED, _local = {'limits': {'most': 1}}, set(), threading.local()
+DAY, LOADED, _lock = parser.parse_known_args()[0].day, False, None
+CONNECTION, IS_CONNECTED = None, False
+STARTED, _local = set(), threading.local()
 def start(name):
     if name not in STARTED:
         STARTED.add(name)
         _local.name = name
     return _local.name
-def set_tax(tax):
-    global TAX
-    TAX = tax
 def model():
     global LOADED, _lock
     if not LOADED:

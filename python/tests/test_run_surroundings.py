@@ -1,6 +1,8 @@
 """A call runs with what its driver had, and a driver gets nothing that was another's."""
 
 import contextlib
+import decimal
+import operator
 import os
 import subprocess
 import sys
@@ -13,6 +15,7 @@ import like_a_pool
 import numpy
 import pytest
 from conftest import fails_with, output_of, python
+from known_bugs import known_bug, should
 
 import muster
 import muster.worker
@@ -192,17 +195,94 @@ def test_a_later_driver_may_use_a_set_that_has_a_job_or_no_task_done(name):
         assert night.client.counter("others done").get() == 4
 
 
-@pytest.mark.xfail(strict=True, reason="nothing notes what a module's objects held at its import")
-def test_a_change_inside_a_modules_object_reaches_calls(name, tmp_path, monkeypatch):
-    (tmp_path / "options.py").write_text("class Rates: oak = 1")
-    monkeypatch.chdir(tmp_path)
-    driver = f"""
-import muster, options
-options.Rates.oak = 2
-with muster.Run({name!r}, 1) as run:
-    print(run.executor.submit(lambda: options.Rates.oak).result())
+def printed_by(name, folder, definitions, calls, **modules):
+    for module, text in modules.items():
+        (folder / f"{module}.py").write_text(text)
+    opening = f"with muster.Run({name!r}, 1) as run:\n    each = lambda *call: list(run.executor.map(*call))"
+    (folder / "driver.py").write_text(f"import muster\n{definitions}\n{opening}\n    print({calls})")
+    return output_of(python("-B", folder / "driver.py")).strip()
+
+
+@known_bug("a worker imports each module afresh")
+def test_a_drivers_assignment_to_a_module_reaches_calls(name, tmp_path):
+    definitions = "import config; config.RATE = 2"
+    seen = printed_by(name, tmp_path, definitions, "each(lambda _: config.RATE, [0])", config="RATE = 1")
+    should(seen == "[2]", seen)
+
+
+SQUARES = "TABLE.update({n: n * n for n in range(1000)})"
+LAZY_TABLES = {
+    "flag in another module": f"""
+import state
+from state import TABLE
+def load(): {SQUARES}; state.loaded = True
+def get(key):
+    if not state.loaded: load()
+    return TABLE.get(key, 0)
+""",
+    "private setter": f"""
+_loaded, TABLE = False, {{}}
+def _mark(value):
+    global _loaded
+    _loaded = value
+def get(key):
+    if not _loaded: {SQUARES}; _mark(True)
+    return TABLE.get(key, 0)
+""",
+    "flag in a dict": f"""
+_status, TABLE = {{"loaded": False}}, {{}}
+def _load(status): {SQUARES}; status["loaded"] = True
+def get(key):
+    if not _status["loaded"]: _load(_status)
+    return TABLE.get(key, 0)
+""",
+    "connection": """
+import sqlite3
+def get(key):
+    import state
+    if not state.loaded: state.connection = sqlite3.connect(":memory:"); state.loaded = True
+    return state.connection.execute("select ? * ?", (key, key)).fetchone()[0]
+""",
+}
+
+
+@pytest.mark.parametrize("shape", LAZY_TABLES)
+def test_a_worker_loads_for_itself_what_its_driver_has_loaded_lazily(name, tmp_path, shape):
+    modules = {"table": LAZY_TABLES[shape], "state": "loaded, TABLE, connection = False, {}, None"}
+    assert printed_by(name, tmp_path, "import table; table.get(1)", "each(table.get, [2, 3])", **modules) == "[4, 9]"
+
+
+def test_an_import_in_a_call_leaves_what_the_call_has_set(name, tmp_path):
+    definitions = """
+import config, model
+config.RATE = 2
+def bill(rate):
+    config.RATE = rate
+    from model import go
+    return go()
 """
-    assert output_of(python("-B", "-c", driver)) == "2\n"
+    modules = {"config": "RATE = 1", "model": "import config\ndef go(): return config.RATE"}
+    assert printed_by(name, tmp_path, definitions, "each(bill, [10, 20, 30])", **modules) == "[10, 20, 30]"
+
+
+def test_an_import_in_a_call_leaves_what_other_imports_have_registered(name, tmp_path):
+    definitions = "import registry, a\ndef rates(_):\n    import b, a\n    return ''.join(sorted(registry.RATES))"
+    modules = {"registry": "RATES = {}", **{each: f"import registry; registry.RATES[{each!r}] = 1" for each in "ab"}}
+    assert printed_by(name, tmp_path, definitions, "*each(rates, [0, 1])", **modules) == "ab ab"
+
+
+def test_all_of_joblibs_batches_have_the_decimal_context_of_their_start(name):
+    with muster.Run(name, 2), joblib.parallel_config(backend="muster"), joblib.Parallel(2, batch_size=1) as parallel:
+        for digits in 4, 6, 28:
+            with decimal.localcontext(decimal.Context(digits)):
+                thirds = parallel(joblib.delayed(operator.truediv)(decimal.Decimal(1), 3) for _ in range(12))
+            assert set(map(str, thirds)) == {"0." + "3" * digits}
+
+
+def test_a_workers_import_does_not_undo_the_drivers_decimal_context(name, tmp_path):
+    money = "import decimal\ndecimal.getcontext().prec = 9\ndef share(parts): return str(decimal.Decimal(1) / parts)"
+    definitions = "import decimal, money; decimal.getcontext().prec = 2"
+    assert printed_by(name, tmp_path, definitions, "*each(money.share, [3, 6])", money=money) == "0.33 0.17"
 
 
 LEAVES = """

@@ -14,7 +14,6 @@ from contextlib import suppress
 from contextvars import ContextVar
 from importlib.machinery import ModuleSpec, SourceFileLoader
 
-from . import _module_variables
 from ._typing import Any, Callable
 
 _STANDARD_LIBRARY = os.path.dirname(getattr(os, "__file__", None) or "?") + os.sep
@@ -78,7 +77,6 @@ class _GetCode:
     def __get__(self, loader: Any, kind: Any = None, _plain: Any = SourceFileLoader.get_code) -> Any:
         if (caller := sys._getframe(1)).f_code is _EXEC_MODULE:
             _note_load(caller.f_locals["module"], loader)
-            _follow_import(caller)
         return _plain.__get__(loader, kind)
 
 
@@ -93,22 +91,6 @@ def _note_load(module: object, loader: Any) -> None:
             loads[None] = digest
             witnessed[spec.name] = spec, digest
             _check(spec, by_path=True)
-
-
-def _follow_import(frame: Any) -> None:
-    if name := _own_name_in(frame):
-        outer = frame.f_back
-        while outer is not None and not (outer.f_code is _EXEC_MODULE and _own_name_in(outer)):
-            outer = outer.f_back
-        module = frame.f_locals["module"]
-        frame.f_locals["muster's"] = _module_variables.Import(name, module, outer and _own_name_in(outer))
-
-
-def _own_name_in(frame: Any) -> str | None:
-    """Of the module that a frame of `exec_module` runs, if that is the program's and no private copy."""
-    spec = spec_of(module := frame.f_locals["module"])
-    is_own = spec is not None and _is_own(spec) and spec.name.partition(".")[0] != "muster"
-    return spec.name if spec and is_own and sys.modules.get(spec.name) is module else None
 
 
 def _create_module(loader: Any, spec: Any, _plain: Any = SourceFileLoader.create_module) -> Any:
@@ -165,17 +147,19 @@ sys.meta_path.insert(0, _witness)
 SourceFileLoader.get_code = _GetCode()  # type: ignore[method-assign, assignment]
 SourceFileLoader.create_module = _create_module  # type: ignore[method-assign, assignment]
 os.register_at_fork(after_in_child=_witness._searches.clear)
-for _name in "muster", "muster._typing", "muster._module_variables", __name__:  # They have only just been read.
+for _name in "muster", "muster._typing", __name__:  # They have only just been read.
     _note(sys.modules[_name].__spec__)
-for _name, _module in list(sys.modules.items()):
-    _spec = spec_of(_module)
-    if _spec and _spec.name == _name and _is_own(_spec) and not getattr(_spec, "_initializing", False):
-        _module_variables.note(_name, _module)
-_frame: Any = sys._getframe()
-while _frame := _frame.f_back:  # The modules that are importing `muster`.
-    if _frame.f_code is _EXEC_MODULE:
-        _follow_import(_frame)
 #: By path, the digests that earlier modules' files had by now. A folder that is renamed later leaves no time on them.
 found_on_arrival = {
     spec.origin: digest_on_disk(spec) for spec in map(spec_of, list(sys.modules.values())) if spec and _is_own(spec)
+}
+#: By path, the numbers and short texts that those modules held by now, which `swaps.py` compares with their files.
+constants_on_arrival = {
+    spec.origin: {
+        name: value
+        for name, value in list(object.__getattribute__(module, "__dict__").items())
+        if type(value) in (type(None), bool, int, float, str, bytes) and sys.getsizeof(value) < 1 << 14
+    }
+    for module in list(sys.modules.values())
+    if issubclass(type(module), type(sys)) and (spec := spec_of(module)) and _is_own(spec)
 }

@@ -114,7 +114,7 @@ class Attempts:
             return failure
         if code.key not in self._stored_codes:
             self._store_code(code)
-        digest = setting.digest_of_call(order.pickled, order.assignments)
+        digest = setting.digest_of_call(order.pickled, order.decimals)
         has_read = self._surroundings.has_read_command_line() and not order.is_pure
         arguments = setting.command_line[1:] if has_read else None
         return Made(Outcome(code.key, result.parts, None, digest, order.is_pure, arguments=arguments), result.data)
@@ -170,12 +170,11 @@ class Attempts:
         loader, began = Loader(self._classes, self._inputs.read, read_shared, order.tracking_ids), time.time()
         try:
             with ImportGuard(drivers, self._refused):
-                self._surroundings.assign(order.assignments)
                 function, arguments, keywords = loader.load(order.pickled)
+                self._surroundings.use_decimals(order.decimals)
                 self.vectors, self.reuse = "auto" if is_marked(function) else setting.vectors, setting.reuse
                 self._imports.look(began)
                 result = ResultPickler(self._classes).pickle(run(function, arguments, keywords), bytes, inline_bytes)
-                self._surroundings.assign(order.assignments)  # If an import could not get them, this raises.
         finally:
             code = self._imports.look(began)
         loader.require_no_lost_writes()

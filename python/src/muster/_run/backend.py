@@ -13,6 +13,7 @@ from typing import Any, Callable, NamedTuple
 import joblib
 from joblib.parallel import AutoBatchingMixin, FallbackToBackend, ParallelBackendBase
 
+from .decimals import packed_context
 from .executor import Executor
 from .pickling import Access
 from .threads import Threads
@@ -81,6 +82,7 @@ class _BackendOfOneParallel(Backend):
         self._under_way = 0
         self._waiting: deque[tuple[Any, Future[Any]]] = deque()
         self._counting = threading.Lock()
+        self._decimals = b""
 
     def configure(self, n_jobs: int = 1, parallel: Any = None, **options: Any) -> Any:
         self.parallel = parallel
@@ -108,7 +110,7 @@ class _BackendOfOneParallel(Backend):
             try:
                 made = self._run.executor._pickle((func, (), {}), self._access_by_size)
                 self._hold_only(list(made.data))
-                future = self._run.executor._submit(func.items[0][0], made)
+                future = self._run.executor._submit(func.items[0][0], made, self._decimals)
             except Exception as error:  # Raised in a callback, it would reach nobody.
                 future = Future()
                 future.set_exception(error)
@@ -137,6 +139,10 @@ class _BackendOfOneParallel(Backend):
             except Exception:  # joblib assigns to it, and would wait for ever if that failed.
                 raise RuntimeError(f"the call raised {error!r}") from error
             raise
+
+    def start_call(self) -> None:
+        """Later batches are submitted from other threads, each of which has a context of its own."""
+        self._decimals = packed_context()
 
     def stop_call(self) -> None:
         self._hold_only([])

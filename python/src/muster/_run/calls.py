@@ -33,12 +33,12 @@ class Call:
     #: Whether its function is marked as giving plain data.
     is_plain = False
 
-    def __init__(self, function: str, is_pure: bool, setting: str, made: Pickle, assignments: bytes) -> None:
+    def __init__(self, function: str, is_pure: bool, setting: str, made: Pickle, decimals: bytes) -> None:
         #: Its name, a colon, and the line that tells it from namesakes such as lambdas.
         self.function = function
-        self._order = setting, made.parts, made.tracking_ids, is_pure, assignments
+        self._order = setting, made.parts, made.tracking_ids, is_pure, decimals
         self.setting = setting
-        self.own_bytes = made.inline_bytes + len(assignments) + _BYTES_PER_CALL
+        self.own_bytes = made.inline_bytes + len(decimals) + _BYTES_PER_CALL
         #: Its large arguments, until they are stored.
         self.data = made.data
         #: The room that they take in the cluster, by their digests.

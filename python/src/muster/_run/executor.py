@@ -16,12 +16,12 @@ from types import FunctionType
 from typing import Any, Callable, TypeVar
 
 from .._errors import MusterError
-from .assignments import Assignments
 from .board import Board, follows_unfinished
 from .calls import Call, Ending, Ledger
 from .code import Imports, current_folders
 from .collector import Collector
 from .data import Inputs
+from .decimals import packed_context
 from .dispatch import Dispatch
 from .inert import is_marked
 from .inheritance import Inheritance
@@ -84,7 +84,6 @@ class Executor(concurrent.futures.Executor):
         self._classes = Classes()
         self._plain_calls = PlainCalls()
         self._imports = Imports(with_installed=False)
-        self._assignments = Assignments()
         self._first_setting = setting
         #: What the last call's setting was made of, that setting, and its key. Threads replace all of it at once.
         self._latest: tuple[tuple[object, ...], Setting, str] = (), setting, ""
@@ -151,8 +150,9 @@ class Executor(concurrent.futures.Executor):
         self._require_open()
         return CallPickler(self._classes, access_by_size).pickle(call, bytes, self._first_setting.inline_bytes)
 
-    def _submit(self, function: Callable[..., Any], made: Pickle) -> Future[Any]:
-        call = self._call_of(function, made)
+    def _submit(self, function: Callable[..., Any], made: Pickle, decimals: bytes | None = None) -> Future[Any]:
+        """`decimals` is for a call that is submitted on behalf of another thread."""
+        call = self._call_of(function, made, decimals)
         future: RemoteFuture[Any] = RemoteFuture(self, call)
         with self._ledger.lock:
             self._require_open()
@@ -166,17 +166,17 @@ class Executor(concurrent.futures.Executor):
             raise
         return future
 
-    def _call_of(self, function: Callable[..., Any], made: Pickle) -> Call:
+    def _call_of(self, function: Callable[..., Any], made: Pickle, decimals: bytes | None) -> Call:
         if made.data:
             self._inputs.store.require_fitting(made.data)
         self._require_open()
         setting, key = self._present_setting()
         name, is_pure = _identity_of(function)
-        assignments = b"" if is_pure or is_marked(function) else self._assignments.packed()
-        call = Call(name, is_pure, key, made, assignments)
+        decimals = b"" if is_pure or is_marked(function) else packed_context() if decimals is None else decimals
+        call = Call(name, is_pure, key, made, decimals)
         call.is_plain = is_marked(function)
         if self._inheritance.by_digest:
-            call.digest = setting.digest_of_call(made.parts, assignments)
+            call.digest = setting.digest_of_call(made.parts, decimals)
         return call
 
     def _present_setting(self) -> tuple[Setting, str]:

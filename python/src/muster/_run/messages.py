@@ -41,10 +41,10 @@ class Setting(NamedTuple):
         packed = pack(self)
         return f"{RELEASE}-{digest_of(packed)}", packed
 
-    def digest_of_call(self, pickled: Parts, assignments: bytes) -> str:
+    def digest_of_call(self, pickled: Parts, decimals: bytes) -> str:
         """A later driver finds a call's result by this."""
         digest = hashlib.sha256()
-        for part in (*pickled, assignments, *self.folders[: self.shares_folder]):
+        for part in (*pickled, decimals, *self.folders[: self.shares_folder]):
             digest.update(b"%d:%b" % (len(part), part) if isinstance(part, bytes) else part[0].encode())
         return digest.hexdigest()[:32]
 
@@ -58,8 +58,8 @@ class Order(NamedTuple):
     tracking_ids: dict[str, str]
     #: Whether any later driver may reuse its result.
     is_pure: bool
-    #: What the driver had assigned to its modules' variables.
-    assignments: bytes
+    #: The driver's `decimal` context, packed.
+    decimals: bytes
     #: The key of an earlier worker's code. If this worker's files equal that, the call has a result and is not made.
     question: str
 

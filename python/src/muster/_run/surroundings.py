@@ -10,8 +10,8 @@ import threading
 from collections.abc import Iterator, Mapping
 from typing import Any, Optional
 
-from .assignments import Assigner
 from .code import current_folders
+from .decimals import use_context
 from .messages import Setting
 
 #: By name, a variable's value, or None for one that is not set.
@@ -96,7 +96,7 @@ class Surroundings:
         self._own_variables: Variables = {}
         self._own_command_line = sys.argv
         self._command_line = _CommandLine()
-        self._assigner = Assigner()
+        self._decimals = b""
 
     def enter(self, setting: Setting) -> None:
         """An earlier call may have moved to another folder."""
@@ -116,12 +116,14 @@ class Surroundings:
     def follows(self) -> str:
         return " ".join(self._follows)
 
-    def assign(self, assignments: bytes) -> None:
-        if self._owns_process:
-            self._assigner.begin(assignments)
+    def use_decimals(self, packed: bytes) -> None:
+        """An earlier call or an import may have changed the context."""
+        if self._owns_process and (packed or self._decimals):
+            use_context(packed)
+            self._decimals = packed
 
     def leave(self) -> None:
-        self.assign(b"")
+        self.use_decimals(b"")
         if self._owns_process:
             self._set_variables({})
             sys.argv = self._own_command_line

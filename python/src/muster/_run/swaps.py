@@ -3,14 +3,15 @@
 from __future__ import annotations
 
 import ast
+import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from .._module_variables import first_values
+from .._import_witness import constants_on_arrival
 
 
 def may_be_swapped(spec: ModuleSpec, since: float) -> bool:
@@ -35,34 +36,35 @@ def _has_changed_inside(folder: Path, since: float) -> bool:
 
 
 def _is_like_file(path: Path, spec: ModuleSpec) -> bool:
-    variables, first = first_values.get(spec.name, ({}, {}))
+    module = sys.modules.get(spec.name)
+    variables = vars(module) if type(module) is ModuleType else {}  # Looking into a lazy one would load it.
     try:
         tree = ast.parse(path.read_bytes())
-        in_file = set(codes_in(compile(tree, path, "exec", dont_inherit=True)))
+        in_file = set(_codes_in(compile(tree, path, "exec", dont_inherit=True)))
     except (SyntaxError, ValueError):
         return False
-    loaded = [each for each in functions_among(variables.values(), spec.name) if each.co_filename == spec.origin]
-    kept = {name: value for name, (_, value) in first.items() if value is not ...}
+    loaded = [each for each in _functions_among(variables.values(), spec.name) if each.co_filename == spec.origin]
+    kept = constants_on_arrival.get(spec.origin, {})
     return in_file.issuperset(loaded) and all(kept.get(name, value) == value for name, value in _constants(tree))
 
 
-def codes_in(code: CodeType) -> Iterator[CodeType]:
+def _codes_in(code: CodeType) -> Iterator[CodeType]:
     yield code
     for inner in code.co_consts:
         if isinstance(inner, CodeType):
-            yield from codes_in(inner)
+            yield from _codes_in(inner)
 
 
-def functions_among(values: Iterable[Any], module: str, outer: tuple[type, ...] = ()) -> Iterator[CodeType]:
+def _functions_among(values: Iterable[Any], module: str, outer: tuple[type, ...] = ()) -> Iterator[CodeType]:
     for value in list(values):
         kind = type(value)
         if kind is FunctionType:
             yield value.__code__
-            yield from functions_among([vars(value).get("__wrapped__")], module)
+            yield from _functions_among([vars(value).get("__wrapped__")], module)
         elif kind in (staticmethod, classmethod, property):
-            yield from functions_among([value.fget if kind is property else value.__func__], module)
+            yield from _functions_among([value.fget if kind is property else value.__func__], module)
         elif issubclass(kind, type) and vars(value).get("__module__") == module and value not in outer:
-            yield from functions_among(vars(value).values(), module, (*outer, value))
+            yield from _functions_among(vars(value).values(), module, (*outer, value))
 
 
 def _constants(tree: ast.Module) -> Iterator[tuple[str, object]]:
