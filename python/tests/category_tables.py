@@ -8,7 +8,7 @@ TABLES = {}
 
 
 def area(y, p):
-    return metrics.roc_auc_score(y, p[:, 1])
+    return metrics.roc_auc_score(y == 1, p[:, 1])
 
 
 def accuracy(y, p):
@@ -536,3 +536,55 @@ def menu(random, noise):
 
 
 table(balanced, "ids_oversampled_to_a_balance", 0, False, "oversampled", max_depth=6)(copied)
+
+
+# Rare events with moderate effects, so that a value of many rows has only one or two.
+
+
+@table(area, "one_event_in_200", -6.2, max_depth=6, class_weight="balanced")
+@table(area, "one_event_in_70", -5, max_depth=6, class_weight="balanced")
+@table(area, "one_event_in_70_deep", -5)
+@table(area, "one_event_in_12", -3, max_depth=6, class_weight="balanced")
+def rare_events(random, odds):
+    merchant, city = random.integers([1000, 800], size=(90_000, 2)).T
+    x = random.normal(size=(3, 90_000))
+    y = odds + 0.7 * (random.normal(size=1000)[merchant] + random.normal(size=800)[city]) + x[0]
+    X = frame(Merchant=merchant, City=city, a=x[0], b=x[1], c=x[2])
+    return halves(X, 1 * (y + random.logistic(size=90_000) > 0), 30_000)
+
+
+@table(area, "churn", True, min_samples_leaf=20)
+@table(r2, "few_claims", False, min_samples_leaf=20)
+def churn(random, has_classes):
+    which, x = random.integers(1000, size=45_000), random.normal(size=(2, 45_000))
+    y = 0.7 * random.normal(size=1000)[which] + 0.6 * x[0] + random.logistic(size=45_000) > 2.5
+    amounts = 1 if has_classes else random.gamma(3, 1000, 45_000)
+    return halves(frame(Plan=which, a=x[0], b=x[1]), y * amounts, 16_000)
+
+
+@table(area, max_depth=6, class_weight="balanced")
+def rare_class_beside_two_common_ones(random):
+    (X, y), (new, truth) = rare_events(random, -5)
+    return (X, numpy.where(y, 1, 2 * (X.b > 0))), (new, numpy.where(truth, 1, 2 * (new.b > 0)))
+
+
+# Text whose neighbours in sorted order are alike.
+
+
+@table(r2, "days_as_text", "day")
+@table(r2, "times_as_text", "time")
+@table(r2, "codes_in_families", "code")
+def sorted_text(random, kind):
+    place, x, noise = random.uniform(-1, 1, 16_000), *random.normal(size=(2, 16_000))
+    texts = {
+        "day": (numpy.datetime64("2022-01-01") + numpy.arange(730)).astype(str),
+        "time": [f"{k // 4:02}:{k % 4 * 15:02}" for k in range(96)],
+        "code": [f"K{k:04}" for k in range(2000)],
+    }[kind]
+    which = random.integers(len(texts), size=16_000)
+    y = {
+        "day": numpy.sin(which / 58.1) * place + 0.3 * noise,
+        "time": numpy.sin(numpy.pi * (which / 48 + place)) + 0.3 * noise,
+        "code": random.normal(size=20)[which // 100] + noise,
+    }[kind]
+    return halves(frame(place=place, x=x).assign(Text=numpy.array(texts, object)[which]), y + 0.2 * x)

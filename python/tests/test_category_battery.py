@@ -29,6 +29,7 @@ OPEN = {
     "menu": "separate observations that are equal in every column pass for copies",
     "ratings": "trees with no limit learn noise from steady ranks, which an encoder's folds blur",
     "ids_oversampled_to_a_balance": "a row's copies vote on it out of bag",
+    **dict.fromkeys(("days_as_text", "times_as_text", "codes_in_families"), "the values' sorted order is lost"),
 }
 
 
@@ -86,7 +87,8 @@ def yardstick_of(name):
     warnings.simplefilter("ignore")
     each = (numpy.array([measured(name, SEEDS[0] + k, way) for k in range(10)]) for way in ("means", "codes"))
     better = max(each, key=lambda own: own[: len(SEEDS), 0].mean())
-    score, excess = better[: len(SEEDS)].mean(axis=0)
+    # With balanced classes, scikit-learn draws every row of a rare one for every tree, and has no score out of bag.
+    score, excess = numpy.nan_to_num(better[: len(SEEDS)].mean(axis=0))
     return [round(float(own), 4) for own in (score, better[:, 0].std(ddof=1), excess)]
 
 

@@ -5,9 +5,10 @@ import pickle
 import numpy
 import pyarrow
 import pytest
+from sklearn.metrics import roc_auc_score
 
 from muster._categories import sums, tally
-from muster._categories.folding import Folding
+from muster._categories.folding import Folding, worth_of_a_row
 from muster._categories.order import Order
 from muster._categories.sample import hashes_of
 from muster._categories.sums import FOLDS, Scale, sums_of, sums_together
@@ -34,8 +35,8 @@ def tallied(texts, weights=None, wanted=None):
     return tallies_of([texts], [hashes_of(texts.values)], weights, wanted)
 
 
-def plain_folding(counts):
-    return Folding(False, False, False, False, counts, 1, 0)
+def plain_folding(counts, worth=1):
+    return Folding(False, False, False, False, counts, 1, 0, worth, 0)
 
 
 def order_of(cells, targets, classes=0, weights=None, cuts=1):
@@ -51,7 +52,8 @@ def order_of(cells, targets, classes=0, weights=None, cuts=1):
         sums_of([texts[0].slots_in(counted.values)], [folds[own]], targets[own], its, scale)
         for texts, own, its in parts
     ]
-    return Order.of(counted.values, plain_folding(counted.counts), in_rounds(sums_together, [*summed, []])[0], scale)
+    folding = plain_folding(counted.counts, worth_of_a_row(targets))
+    return Order.of(counted.values, folding, in_rounds(sums_together, [*summed, []])[0], scale)
 
 
 def ranks_for_new(order, cells):
@@ -106,6 +108,17 @@ def test_the_ranks_of_training_rows_do_not_tell_their_own_labels(classes, others
     in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(len(all_cells))[:20_000])[0]
     assert abs(numpy.corrcoef(in_training, targets)[0, 1]) < 0.03
     assert (abs(numpy.corrcoef(ranks_for_new(order, cells), targets)[0, 1]) > 0.2) == others_tell
+
+
+@pytest.mark.parametrize("classes", [0, 2])
+def test_nor_do_those_of_values_with_many_rows_and_few_events(classes):
+    random, cells = numpy.random.default_rng(0), numpy.arange(1000).repeat(30)
+    old, new = -4.7 + random.normal(size=1000)[cells] + random.logistic(size=(2, 30_000)) > 0
+    order = order_of(cells, old.astype(int if classes else float), classes)
+    in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds_of(30_000))[0]
+    of_new_rows = roc_auc_score(new, ranks_for_new(order, cells))
+    assert of_new_rows > 0.6
+    assert roc_auc_score(old, in_training) < of_new_rows + 0.03
 
 
 @pytest.mark.parametrize("share", [0.05, 0.13, 0.3, 0.42])

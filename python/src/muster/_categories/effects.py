@@ -13,6 +13,8 @@ from .sums import FOLDS, Scale, Sums
 
 #: A common value has so many rows outside its fullest fold, so that they are not all copies of one.
 _FEWEST_ROWS_OUTSIDE = 8
+#: Its whole share of one among many classes is used only if a row of that class has about so many others beside it.
+_FEWEST_OF_A_CLASS = 3
 #: Of a column. Its ranks then still fit two bytes.
 _MOST_COMMON = 1 << 15
 _FEW_VALUES = 16
@@ -46,9 +48,9 @@ class Effects:
         self.is_common = (outside >= _FEWEST_ROWS_OUTSIDE) & (counts > folding.too_few) & (numbers <= _MOST_COMMON)
         #: Whether trees can single out each value in any order.
         self.has_few_values = slots - 1 <= _FEW_VALUES and counts.sum() == scale.rows
-        if self.has_few_values or folding.is_a_list:  # A row's own label then does its value's mean no harm.
+        are_own_labels_harmless = self.has_few_values or folding.is_a_list
+        if are_own_labels_harmless:
             self.is_common, self.is_lone = (counts > 1) & (numbers <= _MOST_COMMON), counts < 2
-        self.are_most_rows_common = 2 * counts[self.is_common].sum() > scale.rows
         #: By channel, since a value may tell much of some classes and nothing of others.
         self.shrinkages = self._fitting_shrinkages(variances, scale.rows)
         self._strata, self._shifts = self._by_strata(counts)
@@ -56,6 +58,15 @@ class Effects:
         # A tiny table can seldom prove an effect, and has no use for codes.
         self.folds_agree = agreement > _DEVIATIONS * min(1, scale.rows / _ROWS_OF_A_TINY_TABLE)
         self.folds_disagree = agreement < -_DEVIATIONS
+        #: By channel: the rows outside its fullest fold that a common value needs to stand by its whole mean.
+        self._outside, self._fewest_outside = outside, numpy.zeros(self.channels)
+        if self.folds_agree and not are_own_labels_harmless:
+            self.is_common &= (outside * folding.worth >= _FEWEST_ROWS_OUTSIDE) & (counts > folding.too_few_for_a_mean)
+            if self.channels > 2:
+                # Of the other rows of a row's value, the share that has its class.
+                alike = self.means + (1 - self.means) / (1 + self.shrinkages)
+                self._fewest_outside = _FEWEST_OF_A_CLASS / alike
+        self.are_most_rows_common = 2 * counts[self.is_common].sum() > scale.rows
         #: Folds disagree in a full panel, and in races. The whole mean is then sound, but other folds' would leak.
         self._has_effect = numpy.full(slots, True) if self.folds_agree else self.is_common & self.folds_disagree
 
@@ -68,7 +79,8 @@ class Effects:
             if not self.folds_agree:  # Or a race's rank would stand in for its size, which a new race's cannot.
                 deviations -= rows[..., None] * self._shifts[self._strata[own], None]
             effects = _of_other_folds(deviations) / (_of_other_folds(rows)[..., None] + self.shrinkages)
-            effects[self.is_common[own]] = effects[self.is_common[own], FOLDS:]
+            is_steady = self.is_common[own, None] & (self._outside[own, None] >= self._fewest_outside)
+            effects = numpy.where(is_steady[:, None], effects[:, FOLDS:], effects)
             if not own.start:
                 effects[0] = (of_pool - rows_of_pool * self.means) / (rows_of_pool + self.shrinkages)
             yield effects * self._has_effect[own, None, None]

@@ -38,6 +38,9 @@ class Folding(NamedTuple):
     most_copies: float
     #: A common value has more than so many.
     too_few: float
+    #: What a row counts for towards a mean, and `too_few` by that measure. Few events tell their own labels.
+    worth: float
+    too_few_for_a_mean: float
 
 
 def foldings_of(kept: Sequence[Tally], glimpse: Glimpse, categories: Sequence[int], has_classes: bool) -> list[Folding]:
@@ -54,8 +57,9 @@ def foldings_of(kept: Sequence[Tally], glimpse: Glimpse, categories: Sequence[in
         for feature, own, is_separate in zip(categories, kept, are_separate)
     ]
     copies = float((glimpse.sizes**2.0).sum() / glimpse.sizes.sum())
-    most_common = int((different if any(by_contents) else rows) // _ROWS_FOR_A_COMMON_VALUE)
-    too_few = float(-numpy.sort(-numpy.concatenate([own.counts for own in kept]))[most_common:][:1].sum())
+    most_common = (different if any(by_contents) else rows) / _ROWS_FOR_A_COMMON_VALUE
+    descending, worth = -numpy.sort(-numpy.concatenate([own.counts for own in kept])), worth_of_a_row(glimpse.targets)
+    too_few, for_a_mean = (float(descending[int(most_common * share) :][:1].sum()) for share in (1, worth))
     is_quiet = glimpse.noise(has_classes) < _LITTLE_NOISE
     mostly_repeats = 2 * glimpse.sizes[glimpse.sizes > 1].sum() > glimpse.sizes.sum()
     has_copies = is_quiet and not is_alone and _FEWEST_IDS <= _SHARE_OF_IDS * different <= _SHARE_OF_IDS**2 * rows
@@ -66,6 +70,14 @@ def foldings_of(kept: Sequence[Tally], glimpse: Glimpse, categories: Sequence[in
         may_be_ids = may_be_ids and values >= _SHARE_OF_IDS * different
         is_a_list = is_separate and is_quiet and mostly_repeats
         most_copies = copies if is_by_contents else 1
-        return Folding(is_by_contents, may_be_ids, is_a_list, is_alone, own.counts, most_copies, too_few)
+        return Folding(
+            is_by_contents, may_be_ids, is_a_list, is_alone, own.counts, most_copies, too_few, worth, for_a_mean
+        )
 
     return list(map(folding_of, kept, are_separate, by_contents))
+
+
+def worth_of_a_row(targets: Array) -> float:
+    """Twice the share of the events, which are the rows that lack the commonest target, and at most 1."""
+    events = len(targets) - int(numpy.unique(targets, return_counts=True)[1].max())
+    return min(1, 2 * max(1, events) / len(targets))
