@@ -40,7 +40,6 @@ Some tests stand in for a part of their case. The stuck captain's thread does no
 | A51 | Only a thread of Python's hands a batch back. | `test_known_calls.py::test_a_call_that_holds_the_gil_does_not_hold_up_the_rest_of_its_batch` |
 | A49 | Only the stuck worker gives its batch back, while its standby renews its leases. | `test_known_forests.py::test_another_worker_leads_the_batch_of_one_that_is_stuck_with_the_gil` |
 | `executor/stuck-worker-starves-next-call` | The fleet counts held places, not idle workers. | `test_known_workers.py::test_a_worker_that_is_stuck_in_an_overdue_call_does_not_keep_out_another` |
-| the rest of executor/secured-run-denies-large-results | A worker with a run token may ask for neither the quota nor the capacity. | `test_known_workers.py::test_a_result_that_can_never_fit_is_refused_at_once_on_a_secured_cluster` |
 | A54 | The run cannot tell a lost launch from a queued one. | `test_known_workers.py::test_a_launch_function_that_brings_no_worker_fails_the_run_within_hours` |
 | `executor/killed-driver-leaves-worker-with-gil`, A52, A53 | A worker must end itself, and all its ways but one need the GIL. | `test_known_workers.py::test_a_local_worker_that_holds_the_gil_ends_with_its_driver`, `test_known_workers.py::test_a_losing_duplicate_that_holds_the_gil_gives_up_its_worker`, `test_known_workers.py::test_an_overdue_call_that_holds_the_gil_is_ended_though_it_uses_faulthandler` |
 | `executor/cancel-leaves-compiled-call-running` | The watch ends the process only in a run with `call_limit` or `duplicates`. | `test_known_workers.py::test_cancelling_a_run_ends_a_launched_worker_in_compiled_code` |

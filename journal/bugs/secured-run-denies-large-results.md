@@ -8,6 +8,6 @@
 
 **Fix.** Both questions go through one function, for which a refusal means that no limit is known.
 
-**Cost.** On a secured cluster, a result that can never fit waits three minutes for room before it fails with `FULL`, until the driver sends its workers both limits.
+**Cost.** A result that could never fit then waited three minutes for room. `secured-result-waits-for-room.md` has the fix for that.
 
 **Test.** `test_a_worker_with_a_run_token_stores_a_large_result_and_a_large_error` in `test_security.py`.

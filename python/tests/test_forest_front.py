@@ -23,7 +23,7 @@ from muster._forest import files, front, harvest, out_of_bag, shelf, shifts, sta
 from muster._forest.job import Job
 from muster._lake import Table, open_table
 from muster._run import storage
-from muster._storage import retries
+from muster._storage import Place, retries
 from muster._storage.systems import System
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
@@ -185,17 +185,18 @@ def test_small_files_share_a_task_and_a_large_one_is_cut(run, lake, monkeypatch)
 
 
 def test_each_worker_makes_one_call_and_the_driver_touches_no_bins(run, lake, expected, s3, monkeypatch):
-    reads, writes = (
-        counted(monkeypatch, shelf.StorageShelf, "read"),
-        counted(monkeypatch, storage, "write", lambda *all: len(all[2])),
-    )
+    def is_working_file(place, *_):
+        return "/muster-" in place.path
+
+    reads = [counted(monkeypatch, Place, way, is_working_file) for way in ("read", "read_ranges")]
+    writes = counted(monkeypatch, storage, "write", lambda *all: len(all[2]))
     with muster.Run(uuid.uuid4().hex, 2, storage=s3) as night:
         calls = counted(monkeypatch, night.executor, "submit")
         assert fitted(lake, night) == expected
         assert not fsspec.filesystem("s3", skip_instance_cache=True).du(s3)
     assert calls[None] == 2
     assert sum(writes) < 300_000  # The edges. The bins take over a million bytes.
-    assert reads[None] <= 40 + 2 + 2  # Trees, surveys and scores.
+    assert 0 < sum(own[True] for own in reads) <= 40 + 2 + 2  # Trees, surveys and scores.
 
 
 class Outage:

@@ -533,7 +533,10 @@ def test_storage_that_fails_is_tried_again_or_leaves_the_finished_work(
 
     monkeypatch.setattr(System, "ask", failing)
     if failures > 2:
-        with pytest.raises(OSError, match=r"-forest-.* has failed for"), on_threads(1, name, storage=tmp_path) as night:
+        with (
+            pytest.raises(OSError, match=r"-forest-\w+/[0-9a-f]{32}-\d+ has failed for"),
+            on_threads(1, name, storage=tmp_path) as night,
+        ):
             fitted(lake, night)
         left[0] = 0
     with on_threads(1, name, storage=tmp_path) as night:

@@ -184,14 +184,3 @@ os.kill(os.getpid(), 9)"""
     for level in range(3):
         spare.level(level, limit=PATIENCE if level == 2 else None).run(lambda task: done.append(task.index))
     should(done == [0], "the level waits for the dead worker")
-
-
-@known_bug("a worker with a run token may not ask for the quota")
-def test_a_result_that_can_never_fit_is_refused_at_once_on_a_secured_cluster(secured):
-    settings = {"cluster": secured.nodes, "credentials": secured.folder / "credentials" / "operator"}
-    with cancelled_run(1, **settings) as night:
-        night.client.namespaces.set_quota(night.namespace, 2 << 20)
-        night.executor.submit(abs, -1).result(60)
-        future = night.executor.submit(bytes, 8 << 20)
-        should(wait([future], PATIENCE).done and future.exception(), "it is not refused")
-        assert "never fit" in str(future.exception())

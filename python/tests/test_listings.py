@@ -1,7 +1,9 @@
 """Which files a folder or a glob stands for."""
 
 import ast
+import contextlib
 import glob
+import io
 import os
 import random
 import threading
@@ -13,12 +15,12 @@ from pathlib import Path
 import fsspec
 import pytest
 from drawn_forests import nodes_of
-from fitted_models import classifier, regressor, sales
+from fitted_models import FEATURES, classifier, regressor, sales
 
 import muster
 from muster._lake.listing import files_in
 from muster._storage import Place
-from muster.sklearn import load
+from muster.sklearn import RandomForestRegressor, load
 
 
 @pytest.fixture(params=["local", pytest.param("s3", marks=pytest.mark.slow)])
@@ -33,6 +35,16 @@ def make(root, *names):
 
 def listed(root, *forms):
     return [file.url.removeprefix(f"{root}/") for file in files_in([f"{root}/{form}" for form in forms])]
+
+
+@contextlib.contextmanager
+def web_server(folder, handler=SimpleHTTPRequestHandler):
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(handler, directory=folder)) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
 
 
 def test_only_one_module_imports_fsspec():
@@ -77,6 +89,14 @@ def test_a_linked_partition_is_read_and_a_dangling_link_is_named(tmp_path, form)
         listed(root, form)
 
 
+@pytest.mark.parametrize("form", ["", "*/*.csv", "**/0.csv"])
+def test_a_folder_that_a_link_leads_to_again_is_read_once(tmp_path, form):
+    make(root := f"file://{tmp_path}", "day=1/0.csv", "day=2/0.csv")
+    for name in "current", "latest":
+        (tmp_path / name).symlink_to(tmp_path / "day=2")
+    assert listed(root, form) == ["day=1/0.csv", "day=2/0.csv"]
+
+
 def test_links_in_a_circle_are_an_error(tmp_path):
     for name in "ab":
         (tmp_path / name).symlink_to(tmp_path)
@@ -116,6 +136,15 @@ def test_no_part_of_a_table_with_a_log_is_read_but_by_its_files_names(root, kind
     assert len(listed(root, "plain/day=1", "*/data/0.csv")) == 2
 
 
+@pytest.mark.parametrize("kind", TABLES)
+@pytest.mark.parametrize("form", ["links", "links/latest", "links/*/*/*.csv", "links/latest/h*"])
+def test_a_link_does_not_hide_a_tables_log(tmp_path, kind, form):
+    make(root := f"file://{tmp_path}", *(f"table/{name}" for name in TABLES[kind]), "links/_SUCCESS")
+    (tmp_path / "links/latest").symlink_to((tmp_path / "table" / TABLES[kind][0]).parent.parent)
+    with pytest.raises(ValueError, match=f"a table of {kind}"):
+        listed(root, form)
+
+
 @pytest.mark.parametrize(
     "version",
     ["v3", "v3.gz", f"00003-{uuid.UUID(int=3)}", f"v3-{uuid.UUID(int=3)}", uuid.UUID(int=3), "train", "2027-01-10"],
@@ -144,15 +173,10 @@ def test_a_web_servers_failure_is_not_taken_for_a_missing_folder(tmp_path):
             return self.send_error(500) if seen.count(self.path) <= failures else super().send_head()
 
     make(str(tmp_path), "day-1/0.csv", "day-2/0.csv")
-    with ThreadingHTTPServer(("127.0.0.1", 0), partial(Shaky, directory=tmp_path)) as server:
-        threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        try:
-            root = f"http://127.0.0.1:{server.server_port}"
-            assert listed(root, "day-1/0.csv") == ["day-1/0.csv"]
-            assert listed(root, "day-*/*.csv") == ["day-1/0.csv", "day-2/0.csv"]
-            assert Place.of(f"{root}/day-2/0.csv").read_range(2, 7) == b"label"
-        finally:
-            server.shutdown()
+    with web_server(tmp_path, Shaky) as root:
+        assert listed(root, "day-1/0.csv") == ["day-1/0.csv"]
+        assert listed(root, "day-*/*.csv") == ["day-1/0.csv", "day-2/0.csv"]
+        assert Place.of(f"{root}/day-2/0.csv").read_range(2, 7) == b"label"
 
 
 @pytest.mark.parametrize("path", ["/export/", "/export?signature=ab/"])
@@ -163,13 +187,40 @@ def test_a_web_address_keeps_its_last_slash(tmp_path, path):
             return super().send_head()
 
     make(str(tmp_path), "0.csv")
-    with ThreadingHTTPServer(("127.0.0.1", 0), partial(Exact, directory=tmp_path)) as server:
-        threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        try:
-            (file,) = files_in(f"http://127.0.0.1:{server.server_port}{path}")
-            assert Place.of(file.url).read() == b"a,label\n1,x\n"
-        finally:
-            server.shutdown()
+    with web_server(tmp_path, Exact) as root:
+        (file,) = files_in(f"{root}{path}")
+        assert Place.of(file.url).read() == b"a,label\n1,x\n"
+
+
+class Sparing(SimpleHTTPRequestHandler):
+    """Its links begin with a dot, as Caddy's do, and it tells a HEAD that every file is empty."""
+
+    def list_directory(self, path):
+        links = "".join(f'<a href="./{own.name}{"/" * own.is_dir()}">x</a>' for own in Path(path).iterdir())
+        self.send_response(200), self.send_header("Content-Type", "text/html"), self.end_headers()
+        return io.BytesIO(links.encode())
+
+    def send_header(self, name, value):
+        super().send_header(name, "0" if (self.command, name) == ("HEAD", "Content-Length") else value)
+
+
+@pytest.mark.parametrize("handler", [SimpleHTTPRequestHandler, Sparing])
+@pytest.mark.parametrize("form", ["day=*/*", "day%3D*", "**/0.*"])
+def test_a_glob_on_a_web_server_gives_the_model_of_its_files(tmp_path, handler, form):
+    def fitted(source):
+        return nodes_of(RandomForestRegressor(1, random_state=0).fit(source, "amount", features=FEATURES))
+
+    (Place.of(str(tmp_path)) / "day=1/0.csv").write(sales(50, 1).to_csv(index=False).encode())
+    (Place.of(str(tmp_path)) / "day=2/0.parquet").write(sales(50, 2).to_parquet())
+    (Place.of(str(tmp_path)) / "day=3/0.csv").write(b"")
+    with web_server(tmp_path, handler) as root:
+        assert fitted(f"{root}/{form}") == fitted(tmp_path)
+
+
+def test_a_partition_on_a_web_server_is_known_by_its_escaped_name(tmp_path):
+    make(str(tmp_path), *(f"table/{name}" for name in TABLES["Delta Lake"]))
+    with web_server(tmp_path) as root, pytest.raises(ValueError, match="Delta Lake"):
+        listed(root, "table/day%3D1/*/*.csv")
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])

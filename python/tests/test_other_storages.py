@@ -9,6 +9,7 @@ import pyarrow.fs
 import pytest
 from drawn_forests import nodes_of, on_threads
 from fitted_models import FEATURES, regressor, sales
+from known_bugs import known_bug, should
 
 from muster._lake.listing import files_in
 from muster._storage import Place, retries
@@ -99,6 +100,13 @@ def test_a_busy_servers_file_is_not_taken_for_missing(ftp):
     with pytest.raises(FileNotFoundError):
         (Place.of(ftp.url) / "missing").read()
     assert not (Place.of(ftp.url) / "missing/file").details()
+
+
+@known_bug("errors quote a source's URL as it was given")
+def test_an_error_does_not_show_the_password_in_a_sources_url(ftp):
+    with pytest.raises(FileNotFoundError) as caught:
+        files_in(ftp.url.replace("://", "://ann:sesame@") + "/missing")
+    should("sesame" not in str(caught.value))
 
 
 def test_hdfs_holds_a_table_a_model_and_working_files(run, tmp_path, monkeypatch):

@@ -217,6 +217,17 @@ def test_a_worker_with_a_run_token_stores_a_large_result_and_a_large_error(secur
         assert run.executor.submit(fail, 17 << 20).exception().args == (bytes(17 << 20),)
 
 
+def test_a_result_that_can_never_fit_is_refused_by_the_present_quota_and_without_the_wait_for_room(secured):
+    with muster.Run("vast", 1, cluster=secured.nodes, credentials=secured.folder / "credentials/operator") as night:
+        for quota in 2 << 20, 3 << 20:
+            night.client.namespaces.set_quota(night.namespace, quota)
+            # The groups hear of a quota a moment later, so a result may still get in.
+            errors = (night.executor.submit(bytes, 16 << 20).exception(60) for _ in range(100))
+            assert f"never fit in the namespace's quota of {quota}" in str(next(filter(None, errors)))
+        night.client.namespaces.set_quota(night.namespace, 1 << 30)
+        assert len(night.executor.submit(bytes, 8 << 20).result()) == 8 << 20
+
+
 def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured, worker):
     def secrets():
         token = muster.worker.client()._session.driver().engine.settings.token()

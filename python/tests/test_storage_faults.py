@@ -98,6 +98,13 @@ def test_a_role_that_may_list_only_a_globs_prefix_reads_it(lab, caplog):
     assert caplog.text.count("may not be listed") == 1
 
 
+def test_a_role_that_may_not_look_for_icebergs_log_is_warned(lab, caplog):
+    lab.direct.pipe(f"{lab.url}/table/data/0.csv", b"a")
+    lab.proxy.fault_for = lambda request: "refusal" if "metadata" in request else None
+    assert len(files_in(f"{lab.url}/table/data")) == 1
+    assert "metadata may not be listed" in caplog.text
+
+
 def test_a_silent_store_is_given_up_though_its_client_would_wait(lab, monkeypatch, caplog):
     monkeypatch.setitem(fsspec.config.conf["s3"], "config_kwargs", {"read_timeout": 3600})
     monkeypatch.setattr(systems, "SILENT_SECONDS", 0.1)

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 from .._storage import Details, Place, anchored
-from .._storage.globs import REQUESTS_AT_ONCE, Search, root_of
+from .._storage.globs import REQUESTS_AT_ONCE, Search, once_each, root_of
 from .._storage.systems import covered_by, relocated
 from .errors import naming
 from .logs import Logs
@@ -104,6 +104,7 @@ def _files_at(source: _Source, details: Details | None, logs: Logs) -> list[File
         else:
             raise FileNotFoundError
         logs.refuse(root, [entry["name"] for entry in found], search)
+        found = once_each(root, found)
     if not found and not is_file:
         raise FileNotFoundError(f"{url} has no files, leaving out those whose names begin with _ or a dot")
     return [File.of(source.url_of(own["name"]), own) for own in sorted(found, key=lambda entry: entry["name"])]

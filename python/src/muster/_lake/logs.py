@@ -15,7 +15,7 @@ from .._storage.globs import Search
 _LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "_spark_metadata": "a Spark stream"}
 #: Its writers name a version by its number, by a UUID, or by both.
 _OF_ICEBERG = re.compile(r"(v\d+|\d{5}-.+|.*\w{8}(-\w{4}){3}-\w{12})(\.gz)?\.metadata\.json(\.gz)?")
-_UNSEEN = "%s may not be listed. If it holds a table such as Delta Lake's, outdated files are read too"
+_UNSEEN = "%s may not be listed. If it holds a table such as Delta Lake's or Iceberg's, outdated files are read too"
 
 
 class Logs:
@@ -27,33 +27,39 @@ class Logs:
 
     def refuse(self, root: Place, files: Iterable[str], search: Search) -> None:
         """For the files that the search has found below that root."""
-        folders = {above for folder in set(map(posixpath.dirname, files)) for above in _with_all_above(folder)}
-        hidden, above = list(search.hidden), root
-        if search.is_narrowed:
-            hidden += self._paths_in(root, *_LOGS, warns=True)
-        while "=" in posixpath.basename(above.path):
-            above = above.parent
-            hidden += self._paths_in(above, "", warns=True)
+        spelt = set(map(posixpath.dirname, files))
+        linked = {root.at(folder).resolved().path for folder in (*spelt, root.path)} - {*spelt, root.path}
+        folders = {above for folder in spelt | linked for above in _with_all_above(folder)}
+        hidden = {*search.hidden, *(self._paths_in(root, *_LOGS) if search.is_narrowed else ())}
+        above_partitions = set()
+        for path in root.path, *linked:
+            while "=" in root.plain(posixpath.basename(path)):
+                above_partitions.add(path := posixpath.dirname(path))
+        for path in sorted(above_partitions):
+            hidden.update(self._paths_in(root.at(path), ""))
         for folder, name in map(posixpath.split, sorted(hidden)):
             for log, kind in _LOGS.items():
                 if name.startswith(log) and folder in folders:
                     raise _refusal(kind, folder)
         for table, name in map(posixpath.split, sorted(folders)):
-            may_be_iceberg = name == "data" and (table or not root.system.has_buckets)
-            if may_be_iceberg and any(
-                _OF_ICEBERG.fullmatch(posixpath.basename(own))
-                for own in self._paths_in(root.at(table) / "metadata", "")
+            is_bucket_or_host = table.endswith(":") or (not table and root.system.has_buckets)
+            if (
+                name == "data"
+                and not is_bucket_or_host
+                and any(
+                    _OF_ICEBERG.fullmatch(posixpath.basename(own))
+                    for own in self._paths_in(root.at(table) / "metadata", "")
+                )
             ):
                 raise _refusal("Iceberg", table)
 
-    def _paths_in(self, folder: Place, *prefixes: str, warns: bool = False) -> list[str]:
+    def _paths_in(self, folder: Place, *prefixes: str) -> list[str]:
         with self._listing:
             if (key := (folder.path, *prefixes)) not in self._listed:
                 try:
                     self._listed[key] = [entry["name"] for own in prefixes for entry in folder.entries(own).values()]
                 except PermissionError:  # A role may be allowed only its own partitions.
-                    if warns:
-                        logging.getLogger("muster").warning(_UNSEEN, folder.path)
+                    logging.getLogger("muster").warning(_UNSEEN, folder.path)
                     self._listed[key] = []
             return self._listed[key]
 

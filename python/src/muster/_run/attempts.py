@@ -14,7 +14,7 @@ from importlib.machinery import ModuleSpec
 from typing import Any, Callable, NamedTuple
 
 from .._engine import settings as client_settings
-from .._errors import DidNotHappenError, Status, without_secrets
+from .._errors import DidNotHappenError, MusterError, Status, without_secrets
 from .._record.printed import Printed
 from .._run_token import without_signatures
 from .board import Board, patiently, persistently
@@ -22,6 +22,7 @@ from .cache import Cache
 from .code import Code, Imports
 from .data import Store
 from .inert import is_marked
+from .limits import Asker
 from .messages import Order, Outcome, Setting, pack
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
 from .storage import trust
@@ -133,8 +134,24 @@ class Attempts:
 
     def store(self, made: Made, report: Callable[[bytes], bool]) -> None:
         """Writes an outcome's large data and reports it. `report` says whether it was the call's first."""
+        asker = Asker(self._board, sum(map(len, made.data.values())))
+
+        def attempt() -> None:
+            nonlocal made
+            try:
+                self._store(made, report)
+            except MusterError as error:
+                if (
+                    error.status is Status.FULL
+                    and made.data
+                    and not self._inputs.folder
+                    and (final := asker.after_refusal())
+                ):
+                    made = self.fail(final)
+                raise
+
         try:
-            patiently(self._store, made, report)
+            patiently(attempt)
         except Exception as error:
             if getattr(error, "status", None) is Status.ABORTED:
                 raise

@@ -62,6 +62,8 @@ class Board:
         self.arrivals = client.counter("run/arrivals")
         #: How often a worker, or a writer of large data, has been refused for lack of room.
         self.refusals = client.counter("run/refusals")
+        #: For workers that may not ask: a count of those, and the quota and the capacity as they were after it.
+        self.limits = client.value("run/limits")
 
     def codes(self, driver: int) -> Map[Blocking]:
         return self.of_generation("run/codes", driver)

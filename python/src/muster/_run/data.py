@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import math
 import threading
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
@@ -10,11 +11,11 @@ from contextlib import suppress
 from typing import Any, Callable
 
 from .._client import Client
-from .._errors import DidNotHappenError, Status
 from .._storage import LostError
 from .._storage.places import MOST_BYTES_AT_ONCE
 from . import storage
 from .board import Board, capacity_of, last_of_generation, patiently, persistently, quota_of, without_deadline
+from .limits import never_fitting
 from .pickling import Parts, digest_of
 from .threads import map_on_threads
 
@@ -38,14 +39,10 @@ class Store:
         self._last_reader = last_of_generation(driver) if attempt else driver
 
     def require_fitting(self, data: Mapping[str, memoryview]) -> None:
-        size = 0 if self.folder else sum(map(len, data.values()))
-        if size > _SMALLEST_QUOTA_BYTES and size > (quota := quota_of(self._board.client)):
-            room = f"the namespace's quota of {quota}: raise that, or"
-        elif size > _SMALLEST_CLUSTER_BYTES and size > (capacity := capacity_of(self._board.client)):
-            room = f"the cluster, which holds {capacity}:"
-        else:
-            return
-        raise DidNotHappenError(Status.FULL, f"{size} bytes can never fit in {room} give the run storage=")
+        size, client = 0 if self.folder else sum(map(len, data.values())), self._board.client
+        quota = quota_of(client) if size > _SMALLEST_QUOTA_BYTES else math.inf
+        if error := never_fitting(size, quota, capacity_of(client) if size > _SMALLEST_CLUSTER_BYTES else math.inf):
+            raise error
 
     def write(self, digest: str, data: memoryview) -> None:
         """Writes all or nothing. Writers that waited for room with a part written could wait for each other."""

@@ -26,6 +26,7 @@ from .dispatch import Dispatch
 from .inert import is_marked
 from .inheritance import Inheritance
 from .intake import Intake
+from .limits import Teller
 from .messages import Setting
 from .pickling import Access, CallPickler, Classes, Pickle
 from .plain_calls import PlainCalls
@@ -98,6 +99,7 @@ class Executor(concurrent.futures.Executor):
         self._reuse = Reuse(setting.reuse)
         intake = Intake(board, inputs, lambda: results.kept_bytes)
         results: Results = Results(board, driver, collected, self._classes, intake.room)
+        self._teller = Teller(board)
         self._inheritance = Inheritance(board, driver, self._imports, self._reuse, results)
         if follows_unfinished(driver):
             self._inheritance.take_over()
@@ -253,6 +255,7 @@ class Executor(concurrent.futures.Executor):
         try:
             while not self._ended:
                 self._collector.collect_some()
+                self._teller.look()
         except BaseException as error:
             self._break(error)
 

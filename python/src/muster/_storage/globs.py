@@ -45,7 +45,7 @@ class Search:
 
     def files_matching(self, root: Place, glob: str) -> list[Details]:
         """With those in the folders that match. A name that is spelt just like its part of the glob matches alone."""
-        parts = _names_in(glob)
+        parts = _names_in(root.plain(glob))
         if any("**" in part and part != "**" for part in parts):
             raise ValueError("** must stand alone between slashes")
         found: list[Details] = [{"name": root.path, "type": "directory"}]
@@ -63,10 +63,10 @@ class Search:
             return [*below, *(entry for entry in found if entry["type"] != "directory")]
         depth = len(_names_in(root.path)) + parts.index("**")
         is_covered = covered_by("/".join(parts[parts.index("**") :])).match
-        return [entry for entry in below if is_covered("/".join(_names_in(entry["name"])[depth:]))]
+        return [entry for entry in below if is_covered(root.plain("/".join(_names_in(entry["name"])[depth:])))]
 
     def _matches(self, part: str, prefix: str, folder: Place) -> list[Details]:
-        named = [(posixpath.basename(entry["name"]), entry) for entry in self._shown(folder, prefix)]
+        named = [(folder.plain(posixpath.basename(entry["name"])), entry) for entry in self._shown(folder, prefix)]
         found = [own for name, own in named if name == part] or [own for name, own in named if fnmatchcase(name, part)]
         return [_followed(folder, entry) for entry in found]
 
@@ -79,14 +79,33 @@ class Search:
 
     def _shown(self, folder: Place, prefix: str = "") -> Iterator[Details]:
         for entry in folder.children(prefix):
-            if self._is_hidden(posixpath.basename(entry["name"])):
+            if self._is_hidden(folder.plain(posixpath.basename(entry["name"]))):
                 self.hidden.add(entry["name"])
             else:
                 yield entry
 
 
+def once_each(root: Place, files: list[Details]) -> list[Details]:
+    """If links such as `latest` lead to a folder again, its files count once, and by its own name if that was found."""
+    real_root = root.resolved().path
+    folders = {own: root.at(own).resolved().path for own in {posixpath.dirname(file["name"]) for file in files}}
+
+    def is_by_link(file: Details) -> bool:
+        folder = posixpath.dirname(file["name"])
+        return bool(folders[folder].removeprefix(real_root) != folder.removeprefix(root.path))
+
+    if len(set(folders.values())) == len(folders):
+        return files
+    chosen: dict[tuple[str, str], Details] = {}
+    for file in sorted(files, key=lambda own: (is_by_link(own), own["name"])):
+        folder, name = posixpath.split(file["name"])
+        chosen.setdefault((folders[folder], name), file)
+    return list(chosen.values())
+
+
 def _followed(anywhere: Place, entry: Details) -> Details:
-    if not entry.get("islink"):
+    """A web server's index has only links, and no sizes."""
+    if not entry.get("islink") and (entry["type"] == "directory" or entry.get("size") is not None):
         return entry
     if not (target := anywhere.at(entry["name"]).details()):
         raise OSError(f"{entry['name']} is a link to something that does not exist")

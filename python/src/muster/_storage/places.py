@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import Any, Callable, NamedTuple, TypeVar
+from urllib.parse import unquote
 
 from .retries import Patience, despite_failures
 from .systems import System, anchored
@@ -55,10 +56,20 @@ class Place(NamedTuple):
     def at(self, path: str) -> Place:
         return self._replace(path=path)
 
+    def plain(self, names: str) -> str:
+        """As people spell them. A web server's index has `day%3D1` for `day=1`."""
+        return unquote(names) if self.path.startswith(ON_THE_WEB) else names
+
+    def resolved(self) -> Place:
+        """Where its links lead. Only a disk has any."""
+        return self.at(os.path.realpath(self.path)) if self.system.is_local else self
+
     def details(self) -> Details:
         """Empty if nothing is there. It follows a link."""
         with suppress(FileNotFoundError, NotADirectoryError):
-            return dict(self._ask("looking for", "info"))
+            found = dict(self._ask("looking for", "info"))
+            # Some web servers tell a HEAD that every file is empty.
+            return {**found, "size": found["size"] or None} if self.path.startswith(ON_THE_WEB) else found
         return {}
 
     @property
@@ -75,7 +86,7 @@ class Place(NamedTuple):
             listed = self._ask("listing", "ls_by_prefix", prefix=prefix, size=None)
         else:
             listed = self._ask("listing", "ls", detail=True, size=None)
-        found = ({**entry, "name": entry["name"].rstrip("/")} for entry in listed)
+        found = ({**entry, "name": entry["name"].replace(f"{own}/./", f"{own}/").rstrip("/")} for entry in listed)
         return [each for each in found if (name := each["name"].strip("/")) != own and posixpath.dirname(name) == own]
 
     def entries(self, prefix: str = "") -> dict[str, Details]:
