@@ -12,19 +12,17 @@
 |---|---|
 | Let the repeat join the first call | It swallows a call that was meant. |
 | Refuse every equal call while one is under way | It refuses `gather` of equal adds, pools of threads that count, and Java's pipelines. |
-| Find the caller's future on the stack, and see whether it was cancelled | It rests on private fields of `asyncio` and `concurrent.futures`, and a timeout of `Future.result` or `asyncio.wait` leaves no mark there. |
-| Refuse an equal change only where it looks like a repeat | Chosen. |
+| Refuse an equal change if the line has stood still for 150 ms, unless its callers have taken turns before | It landed first, and was taken back. A new independent test of the clients showed that an ordinary failover then failed sound workers whose threads count together, and `test_faults.py` failed so on a busy machine. A read just before the repeat also let that through. |
+| Find the caller's future on the stack, and see whether it was cancelled | Chosen. It never refuses a caller that is still awaited. It rests on private fields of `asyncio` and `concurrent.futures`, and sees nothing if those change. |
 
-**Fix.** A repeat follows a wait. So both clients refuse a numbered change, alone or in a chain, that equals one under way, if no call has joined the line for 150 ms, and that change is not the one at which callers were last seen to take turns.
-Calls that begin together pass, and so do callers that take turns at one call, however long a node then stalls. `test_faults.py` has such a program, with two threads beside a killed node, so that exemption outlasts an empty line. In Java, a thread's own asynchronous calls never refuse each other.
-Tasks that begin in one step of their event loop count as together: a first version went by the clock alone, and would have refused a `gather` that takes 150 ms to begin.
-The line is searched at most once in 150 ms.
+**Fix.** Python refuses a numbered change, alone or in a chain, that equals one under way on an executor's thread whose asyncio future has been cancelled (`_left_threads.py`). That covers `wait_for`, `timeout` and `cancel` around `to_thread` and `run_in_executor`.
+In all other cases both clients make the call, and log one warning if an equal change of another caller has been stalled for 150 ms.
 
 Java can see more. A future from `thenApply` or the like is now a `DerivedFuture`, whose timeout, interrupt or cancellation marks its call as unread. That refusal lasts beyond the call's answer, and needs no clock.
 
-**What cannot be seen.** `add(); add()` on two threads, one after the other, is a sound program. A program that drops the first result and repeats the call after it has ended makes the same calls at the same times.
-So does one that gives up within 150 ms, beside two threads that begin together, and one that repeats a call which its threads also make side by side on purpose. No client can serve one of each pair and refuse the other.
+**Still open.** A timeout of an executor's `Future.result`, of `asyncio.wait` or around `shield` leaves no mark, and neither does dropping a result that has come. Such a program makes the same calls at the same times as two callers that each mean to add 1,
+so its repeat counts twice. `test_a_call_counts_once_if_it_is_repeated_after_a_wait_that_cancels_nothing` is expected to fail. The one fix left is to refuse all equal numbered changes of concurrent callers, which breaks programs that the manual allows.
 
-**Cost.** A sound program is refused if a thread begins an equal change while another's has been stalled for 150 ms, and they have not overlapped before. The refusal changes nothing, and says to use steps.
+**Cost.** A named blocking client walks its stack once for each call, if asyncio and a pool of threads have been imported. That was not timed.
 
 **Tests.** `test_doubtful_changes.py`, and the tests of derived futures and of other threads in `InterruptsTest`.

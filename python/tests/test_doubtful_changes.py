@@ -26,24 +26,46 @@ def add_in_chain(worker):
 
 
 @pytest.mark.parametrize(("first", "repeat"), [(add, add), (add, add_in_chain), (add_in_chain, add)])
-def test_a_call_that_another_thread_has_under_way_is_not_repeated(run, client, proxy, first, repeat):
-    with (
-        muster.Client(proxy.address, nodes="only-given", namespace=run, name="ada") as ada,
-        ThreadPoolExecutor() as pool,
-    ):
-        ada.counter("connected").get()
+def test_a_call_whose_thread_was_left_is_not_repeated(run, client, proxy, first, repeat):
+    async def work(ada):
         proxy.lose_replies = True
-        left = pool.submit(first, ada)
-        eventually(lambda: client.counter("rows").get())
-        time.sleep(0.16)
-        with is_refused("might run twice.*with_deadline.*step key"):
-            repeat(ada)
-        proxy.cut()
-        left.result()
+        left = asyncio.ensure_future(asyncio.to_thread(first, ada))
+        await asyncio.to_thread(eventually, lambda: client.counter("rows").get())
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(left, 0)
+        try:
+            with is_refused("might run twice.*with_deadline.*step key"):
+                await asyncio.to_thread(repeat, ada.with_deadline(5))
+        finally:
+            proxy.cut()
+
+    with muster.Client(proxy.address, nodes="only-given", namespace=run, name="ada") as ada:
+        ada.counter("connected").get()
+        asyncio.run(work(ada))
         assert add(ada) == 2
 
 
-def test_nor_is_one_that_another_task_has_under_way(run, client, proxy):
+def test_threads_that_are_still_awaited_make_equal_calls_through_a_stall(run, client, proxy, caplog):
+    async def work(ada):
+        proxy.lose_replies = True
+        first = asyncio.ensure_future(asyncio.to_thread(add, ada))
+        await asyncio.to_thread(eventually, lambda: client.counter("rows").get())
+        await asyncio.sleep(0.16)
+        second = asyncio.ensure_future(asyncio.to_thread(add, ada))
+        await asyncio.to_thread(eventually, lambda: "both will count" in caplog.text or second.done())
+        proxy.cut()
+        return await asyncio.gather(first, second)
+
+    with muster.Client(proxy.address, nodes="only-given", namespace=run, name="ada") as ada:
+        ada.counter("connected").get()
+        assert asyncio.run(work(ada)) == [1, 2]
+    assert "both will count" in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="asyncio.wait leaves no mark on what it stops waiting for"
+)
+def test_a_call_counts_once_if_it_is_repeated_after_a_wait_that_cancels_nothing(run, client, proxy):
     async def work():
         async with muster.AsyncClient(proxy.address, nodes="only-given", namespace=run, name="ada") as ada:
             await ada.counter("connected").get()
@@ -51,12 +73,13 @@ def test_nor_is_one_that_another_task_has_under_way(run, client, proxy):
             left = asyncio.ensure_future(add(ada))
             await asyncio.to_thread(eventually, lambda: client.counter("rows").get())
             await asyncio.wait([left], timeout=0.16)
-            with is_refused("might run twice"):
-                await add(ada)
+            repeat = asyncio.ensure_future(add(ada))
+            await asyncio.wait([repeat], timeout=0.1)
             proxy.cut()
-            assert (await left, await add(ada)) == (1, 2)
+            await asyncio.gather(left, repeat, return_exceptions=True)
 
     asyncio.run(work())
+    assert client.counter("rows").get() == 1
 
 
 def test_tasks_that_begin_together_make_equal_calls_however_slowly_they_go_on(run):

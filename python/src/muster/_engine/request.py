@@ -50,8 +50,8 @@ class Request(Generic[T]):
     beside_next = False
     #: Of a chain that has been begun.
     progress: ChainProgress | None = None
-    #: When its task began it, or when the first of those did that began theirs in the same step of their event loop.
-    begun_at = NEVER
+    #: Whether the program has stopped waiting for the thread that makes it, if that can be seen.
+    is_left: Callable[[], bool] | None = None
     deadline = NEVER
     wait_limit_at = NEVER
     #: From then on, the grant that is its value may have expired.

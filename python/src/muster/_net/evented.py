@@ -52,8 +52,6 @@ class AsyncioDriver(Driver):
         self._closes_unwatched = False
         #: The calls behind one that is put off are put off too, since their order gives a named client's their places.
         self._last_put_off: _Awaiter | None = None
-        #: When a named client's first call began in this step of its loop.
-        self._step_began_at = NEVER
 
     def run(self, request: Request[Any]) -> Coroutine[Any, Any, Any]:
         awaiter = _Awaiter()
@@ -101,8 +99,6 @@ class AsyncioDriver(Driver):
         loop = asyncio.get_running_loop()
         if self._loop is not None and self._loop is not loop and self._loop.is_running():
             raise RuntimeError("an AsyncClient serves one event loop at a time")
-        if self.engine.tracker.program is not None:
-            self._note_beginning(request, loop)
         if self._is_put_off(request):
             self._last_put_off = awaiter
             for _ in range(_STEPS_OF_CANCELLATION):
@@ -125,13 +121,6 @@ class AsyncioDriver(Driver):
                     self._turns.take(self._leave, request)
                 forbid_as_outcome(error)
             raise
-
-    def _note_beginning(self, request: Request[Any], loop: asyncio.AbstractEventLoop) -> None:
-        """The calls of a `gather` begin together, however long it takes to begin them all."""
-        if self._step_began_at == NEVER or loop is not self._loop:
-            loop.call_soon(setattr, self, "_step_began_at", NEVER)
-            self._step_began_at = monotonic()
-        request.begun_at = self._step_began_at
 
     def _is_put_off(self, request: Request[Any]) -> bool:
         if request.effect in ON_LEASE:  # Cancelled before it began, it would leave its lease to be renewed for ever.

@@ -216,15 +216,15 @@ class InterruptsTest {
     }
 
     @Test
-    void aCallThatAnotherThreadHasHadUnderWayForAWhileIsNotRepeated() {
-        addOnAnotherThread();
+    void anotherThreadsEqualCallGoesOnThroughAStall() {
+        var first = addOnAnotherThread();
         Received sent = cluster.next();
-        cluster.run(150);
+        cluster.run(1000);
 
-        assertThatThrownBy(trees.incrementAndGetAsync()::join).hasMessageContainingAll("might run twice", "step key");
-        assertThat(ada.chainAsync(InterruptsTest::addLeafAndTree)).isCompletedExceptionally();
+        var second = trees.incrementAndGetAsync();
         sent.answer(1);
-        assertNextAddIs("ada#2");
+        cluster.next().answer(2);
+        assertThat(Stream.of(first, second)).map(CompletableFuture::join).containsExactly(1L, 2L);
     }
 
     @Test

@@ -8,8 +8,6 @@ import io.muster.client.engine.calls.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * have ended, so one numbered call or chain is under way at a time.
  */
 final class Line extends LinkedItems<Line.Entry> {
-    /** Equal calls that begin within this time of each other are meant as several. A repeat follows a wait. */
+    /** A repeat follows a wait, so an equal call that comes sooner gets no warning. */
     private static final long TOGETHER = 150 * Time.MILLIS;
 
     /** The keys that were used before the first request in the line. */
@@ -34,8 +32,7 @@ final class Line extends LinkedItems<Line.Entry> {
     /** When the last of those joined. */
     private long joinedAt;
 
-    /** The hashes of the changes of the last request that was settled with another thread's equal one behind it. */
-    private Set<Integer> takenInTurns = Set.of();
+    private boolean hasWarnedOfRepeat;
 
     interface Starter {
         /** The request may send from now on. */
@@ -81,8 +78,8 @@ final class Line extends LinkedItems<Line.Entry> {
                                 + "calls of concurrent jobs step keys, or give each job a name of its own");
             }
         }
-        if (inOrder > 0 && now - joinedAt >= TOGETHER) {
-            refuseARepeat(entry.request);
+        if (inOrder > 0 && !hasWarnedOfRepeat && now - joinedAt >= TOGETHER) {
+            warnOfARepeat(entry.request);
         }
         joinedAt = now;
         joinAsStep(entry);
@@ -93,26 +90,21 @@ final class Line extends LinkedItems<Line.Entry> {
         startFirst(now);
     }
 
-    /**
-     * Nothing shows that a program has stopped waiting for another thread, whose call goes on. But threads that have been
-     * seen to take turns at an equal call are not repeating it.
-     */
-    private void refuseARepeat(Request<?> request) {
-        for (Entry ahead = newest(); ahead != null; ahead = ahead.older) {
-            if (ahead.request.holdsNumber
+    /** Nothing shows that a program has stopped waiting for another thread, and threads may mean equal changes. */
+    private void warnOfARepeat(Request<?> request) {
+        for (Entry ahead = newest(); ahead != null && !hasWarnedOfRepeat; ahead = ahead.older) {
+            hasWarnedOfRepeat = ahead.request.holdsNumber
                     && !Objects.equals(ahead.request.askedBy, request.askedBy)
-                    && shareAChange(request, ahead.request)
-                    && !takenInTurns.containsAll(hashesOfChanges(request))) {
-                throw new IllegalStateException(
-                        request.describe() + " equals a call that another thread has under way, "
-                                + "so it might run twice. If you stopped waiting for that one, let it end and then resume, and "
-                                + "limit calls by withDeadline. If both are meant, give each a step key");
-            }
+                    && shareAChange(request, ahead.request);
         }
-    }
-
-    private static Set<Integer> hashesOfChanges(Request<?> request) {
-        return UnreadCalls.changesOf(request).map(Object::hashCode).collect(Collectors.toSet());
+        if (hasWarnedOfRepeat) {
+            System.getLogger("io.muster.client")
+                    .log(
+                            System.Logger.Level.WARNING,
+                            request.describe()
+                                    + " equals a call that another thread has under way, and both will count."
+                                    + " If it repeats a call that you stopped waiting for, limit calls by withDeadline instead");
+        }
     }
 
     private static boolean shareAChange(Request<?> one, Request<?> other) {
@@ -147,12 +139,6 @@ final class Line extends LinkedItems<Line.Entry> {
         keys.clear();
         if (inOrder > 1) {
             open.noteProgress(now);
-            Entry next = entry.newer;
-            if (next != null
-                    && !Objects.equals(next.request.askedBy, entry.request.askedBy)
-                    && shareAChange(entry.request, next.request)) {
-                takenInTurns = hashesOfChanges(entry.request);
-            }
         }
         leave(entry, now);
     }
