@@ -17,8 +17,8 @@ An independent test ran ordinary programs under `run.executor` and under `Proces
 
 ## What travels, and how
 
-- The folder, path, command line and kind of arrays are in the setting, which many calls share.
-- Changes to the environment may be secrets, and settings are stored in the cluster. So the driver appends them to an unnamed file that its local workers inherit, and the setting has only their place.
+- The folder, path and kind of arrays are in the setting, which many calls share.
+- The command line and changes to the environment may be secrets, and settings are stored in the cluster. So the driver appends them to an unnamed file that its local workers inherit, and the setting has only their place. A run with no local workers has the command line in its setting.
 - The command line is not in a call's digest, or a restart with `--resume` would reuse nothing. The worker's `sys.argv` notes whether anything has read past the program's name, and only then does an outcome depend on it.
 - The `decimal` context belongs to a thread, so it travels in each call.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Those are methods of hidden generators, and a script's function goes by value with its globals. So each call got the driver's state, which never advanced. A generator in the script's own global had the same fate.
 
-**Fix.** `_run/generators.py` pickles the libraries' generators by name, and `dataclasses.MISSING` too. A worker keeps a script's global generator for as long as the driver's is unchanged, as a forked pool does. One that is an argument is still copied.
+**Fix.** `_run/generators.py` gives each call a stream of its own. One that is an argument is still copied. The first version [stopped seeded programs from repeating](seeded-programs-stop-repeating.md), and that file has the present design. `dataclasses.MISSING` goes by name.
 
-**Cost.** Calls that drew from a seeded global generator now depend on their worker's earlier calls, as in a pool.
+**Cost.** All but the first of the calls that draw from one state of a generator get other numbers than in 0.7.0.
 
 **Test.** The two ingredients of generators in `tests/like_a_pool.py`.

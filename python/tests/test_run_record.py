@@ -157,6 +157,14 @@ def test_and_so_it_has_by_sys_exit_on_a_python_without_monitoring(name, ending, 
     assert record_of(name)["state"] == state
 
 
+@pytest.mark.parametrize(("status", "state"), [(0, "finished"), (None, "finished"), (3, "failed")])
+def test_there_an_exit_with_what_main_returns_tells_its_status(name, status, state):
+    opening = "import sys\nvars(sys).pop('monitoring', None)\nimport muster"
+    main = f"def main():\n  muster.Run({name!r}, 0)\n  return {status}"
+    driver(f"{opening}\n{main}\nsys.exit(main())")
+    assert record_of(name)["state"] == state
+
+
 def test_an_outage_counts_in_the_workers_seconds_and_a_calls_age(doomed_cluster):
     with muster.Run("night", 1, cluster=doomed_cluster.nodes) as night:
         night.executor.submit(time.sleep, 600)

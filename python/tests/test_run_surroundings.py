@@ -4,6 +4,7 @@ import contextlib
 import decimal
 import operator
 import os
+import random
 import subprocess
 import sys
 import uuid
@@ -283,6 +284,99 @@ def test_a_workers_import_does_not_undo_the_drivers_decimal_context(name, tmp_pa
     money = "import decimal\ndecimal.getcontext().prec = 9\ndef share(parts): return str(decimal.Decimal(1) / parts)"
     definitions = "import decimal, money; decimal.getcontext().prec = 2"
     assert printed_by(name, tmp_path, definitions, "*each(money.share, [3, 6])", money=money) == "0.33 0.17"
+
+
+SEEDED = {
+    "script's Random": ("own = random.Random()", "own.seed(1)", "own.random()"),
+    "script's RandomState": ("own = numpy.random.RandomState()", "own.seed(1)", "own.normal()"),
+    **{
+        bits: ("", f"own = numpy.random.Generator(numpy.random.{bits}(1))", "own.integers(2**32, dtype='u4')")
+        for bits in ("PCG64", "Philox", "MT19937")
+    },
+    "random": ("from random import gauss", "random.seed(1)", "gauss(0, 1)"),
+    "numpy": ("from numpy.random import normal", "numpy.random.seed(1)", "normal()"),
+    "scipy": ("from scipy.stats import norm; NOISES = [norm(0, 1)]", "numpy.random.seed(1)", "NOISES[0].rvs()"),
+}
+
+
+@pytest.mark.parametrize("kind", SEEDED)
+def test_seeded_calls_draw_different_numbers_and_repeat_them(name, kind):
+    opening, seeding, drawing = SEEDED[kind]
+    script = {"__name__": "__main__", "random": random, "numpy": numpy}
+    exec(f"{opening}\ndef draw(_=None): return {drawing}\n{seeding}", script)
+    alone, rounds = [script["draw"]() for _ in range(1500)], []
+    with muster.Run(name, 2) as night:
+        for _ in range(3):
+            exec(seeding, script)
+            rounds.append(list(night.executor.map(script["draw"], range(8))))
+            assert [script["draw"]() for _ in range(1500)] == alone
+    assert rounds == [rounds[0]] * 3
+    assert (len(set(rounds[0])), rounds[0][0]) == (8, alone[0])
+
+
+def test_a_librarys_generator_is_copied_as_an_argument(name):
+    from scipy.stats import norm
+
+    numpy.random.seed(0)
+    with muster.Run(name, 2) as night:
+        drawn = [*night.executor.map(lambda own: own.normal(), [numpy.random.mtrand._rand] * 3)]
+        drawn += night.executor.map(lambda own: own.rvs(), [norm(0, 1)] * 3)
+    assert drawn == [numpy.random.normal()] * 6
+
+
+def test_a_call_can_seed_imported_functions_and_leaves_no_seed_behind(name, tmp_path):
+    definitions = "import random\nfrom random import randrange\ndef draw(n): random.seed(n); return randrange(10**9)"
+    calls = "each(draw, [1, 2]) == [draw(1), draw(2)]"
+    rest = "len({(each(draw, [1]), each(lambda _: random.random(), [0]))[1][0] for _ in range(3)})"
+    assert printed_by(name, tmp_path, definitions, f"{calls}, {rest}") == "True 3"
+
+
+STAGES = """
+import os, sys, muster, early
+with muster.Run(sys.argv[1], 1) as run:
+    os.environ["STAGE"] = "test"
+    import late
+    print(*(run.executor.submit(module.stages).result() for module in (early, late)))
+"""
+
+
+def test_a_worker_imports_a_module_in_the_environment_that_its_driver_did(name, tmp_path, monkeypatch):
+    text = (
+        "import os\nAT_IMPORT = os.getenv('STAGE', 'live')\ndef stages(): return AT_IMPORT + '/' + os.environ['STAGE']"
+    )
+    for module in "early", "late":
+        (tmp_path / f"{module}.py").write_text(text)
+    monkeypatch.chdir(tmp_path)
+    assert output_of(python("-B", "-c", STAGES, name)) == "live/test test/test\n"
+
+
+@known_bug("nothing tells a worker when an import inside a call ends")
+def test_and_so_it_does_when_the_calls_own_code_imports_it(name, tmp_path):
+    calls = "os.environ.update(STAGE='test') or each(lambda _: __import__('early').STAGE, [0])"
+    seen = printed_by(name, tmp_path, "import os, early", calls, early="import os; STAGE = os.getenv('STAGE', 'live')")
+    should(seen == "['live']", seen)
+
+
+def test_a_command_line_reaches_local_workers_but_not_the_cluster(name, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["night.py", "--password", "swordfish"])
+    with muster.Run(name, 1) as night:
+        assert night.executor.submit(lambda: sys.argv[2].upper()).result() == "SWORDFISH"
+        stored = [night._board.codes(night._driver).all(), night._board.line.reports(0)]
+        assert all(stored)
+        assert "swordfish" not in repr(stored)
+
+
+def test_a_launched_worker_has_the_command_line_too(name, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["night.py", "monday"])
+    with muster.Run(name, 1, launch=as_process) as night:
+        assert night.executor.submit(lambda: sys.argv).result() == ["night.py", "monday"]
+
+
+def test_a_later_driver_is_refused_a_team_at_a_level_that_nobody_has_begun(name):
+    with failing(name, 0) as night:
+        add_up(night.client, "team", 1)
+    with failing(name, 0) as night, fails_with(muster.DidNotHappenError, muster.Status.FAILED):
+        night.client.team("totals", 4).level(2).wait(limit=0)
 
 
 LEAVES = """

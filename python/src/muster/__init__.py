@@ -10,6 +10,7 @@ from . import _import_witness  # noqa: F401  # First, so that it sees the others
 from ._chain import Chain
 from ._client import AsyncClient, Client
 from ._errors import ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from ._exit_witness import final_exits as _final_exits  # noqa: F401  # It must be there before a run is.
 from ._handle import Asyncio, Blocking, Chained, Pending
 from ._leased import Delivery
 from ._leases import reaping as _reaping  # noqa: F401  # A process may adopt standbys though it holds no lease itself.

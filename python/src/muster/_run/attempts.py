@@ -116,8 +116,7 @@ class Attempts:
         if code.key not in self._stored_codes:
             self._store_code(code)
         digest = setting.digest_of_call(order.pickled, order.decimals)
-        has_read = self._surroundings.has_read_command_line() and not order.is_pure
-        arguments = setting.command_line[1:] if has_read else None
+        arguments = None if order.is_pure else self._surroundings.arguments_read()
         return Made(Outcome(code.key, result.parts, None, digest, order.is_pure, arguments=arguments), result.data)
 
     def fail(self, error: BaseException) -> Made:
@@ -187,11 +186,13 @@ class Attempts:
         loader, began = Loader(self._classes, self._inputs.read, read_shared, order.tracking_ids), time.time()
         try:
             with ImportGuard(drivers, self._refused):
-                function, arguments, keywords = loader.load(order.pickled)
+                function, arguments, keywords = self._surroundings.load(loader, order.pickled)
                 self._surroundings.use_decimals(order.decimals)
                 self.vectors, self.reuse = "auto" if is_marked(function) else setting.vectors, setting.reuse
                 self._imports.look(began)
-                result = ResultPickler(self._classes).pickle(run(function, arguments, keywords), bytes, inline_bytes)
+                with self._surroundings.drawing_from(loader.streams):
+                    value = run(function, arguments, keywords)
+                result = ResultPickler(self._classes).pickle(value, bytes, inline_bytes)
         finally:
             code = self._imports.look(began)
         loader.require_no_lost_writes()

@@ -183,7 +183,8 @@ class Executor(concurrent.futures.Executor):
 
     def _present_setting(self) -> tuple[Setting, str]:
         code, folders, variables = self._imports.look(), current_folders(), self._variables.look()
-        command_line, has_numpy, latest = [*sys.argv], "numpy" in sys.modules, self._latest
+        command_line = None if self._first_setting.command_line is None else [*sys.argv]
+        has_numpy, latest = "numpy" in sys.modules, self._latest
         if (parts := (code, folders, variables, command_line, has_numpy)) != latest[0]:
             setting = self._first_setting._replace(
                 code=code.packed, folders=folders, variables=variables, command_line=command_line, has_numpy=has_numpy

@@ -6,9 +6,10 @@ import dis
 import sys
 import threading
 from contextlib import suppress
-from functools import wraps
 from types import CodeType, FrameType
-from typing import Any, Callable, NoReturn
+from typing import Any, Callable
+
+from .._exit_witness import final_exits, mark_exits
 
 #: Python has it from 3.12 on.
 _monitoring: Any = getattr(sys, "monitoring", None)
@@ -18,17 +19,6 @@ _UNKNOWN_STATUS = (
     "the program ended by a SystemExit whose status this Python does not tell, so its work is kept: "
     "open the run in a with block, or close it"
 )
-
-
-class _Mark:
-    """Lives as long as one `SystemExit`. If that has ended the program, Python frees it from outside any frame."""
-
-    def __init__(self, code: object, note: Callable[[SystemExit], None]) -> None:
-        self._code, self._note = code, note
-
-    def __del__(self) -> None:
-        if sys._getframe().f_back is None:
-            self._note(SystemExit(self._code))
 
 
 class ExitWatch:
@@ -47,11 +37,10 @@ class ExitWatch:
         #: Where nothing tells of exceptions: the program's outermost frame.
         self._frame: FrameType | None = None
         self._exit: SystemExit | None = None
-        self._plain_exit: Callable[..., NoReturn] | None = None
 
     def error(self) -> BaseException | None:
         """What has ended the program, if anything has."""
-        known = self._exit or getattr(sys, "last_value", None)
+        known = self._exit or next(iter(final_exits), None) or getattr(sys, "last_value", None)
         if known is None and (frame := self._frame) is not None:
             last = dis.opname[frame.f_code.co_code[frame.f_lasti]]
             return None if last.startswith("RETURN_") else SystemExit(_UNKNOWN_STATUS)
@@ -60,7 +49,7 @@ class ExitWatch:
     def begin_for(self, run: object, on_end: Callable[[], None]) -> None:
         with self._lock:
             self._runs[id(run)] = on_end
-            if self._tool is not None or self._plain_exit is not None:
+            if self._tool is not None or self._frame is not None:
                 return
             frame = sys._current_frames().get(threading.main_thread().ident or 0)
             while frame is not None and frame.f_back is not None:
@@ -68,7 +57,8 @@ class ExitWatch:
             self._outermost = None if frame is None else frame.f_code
             self._tool = next((tool for tool in _TOOLS if _monitoring and _monitoring.get_tool(tool) is None), None)
             if self._tool is None:
-                self._frame, self._plain_exit, sys.exit = frame, sys.exit, self._marking(sys.exit)
+                self._frame = frame
+                mark_exits()
             else:
                 _monitoring.use_tool_id(self._tool, "muster")
                 _monitoring.register_callback(self._tool, _monitoring.events.PY_UNWIND, self._on_unwind)
@@ -81,29 +71,12 @@ class ExitWatch:
                 _monitoring.set_events(self._tool, 0)
                 _monitoring.free_tool_id(self._tool)
                 self._tool = None
-            if not self._runs and (plain := self._plain_exit) is not None:
-                if getattr(sys.exit, "__wrapped__", None) is plain:  # Or the program has put its own there.
-                    vars(sys)["exit"] = plain
-                self._plain_exit = self._frame = None
+            if not self._runs:
+                self._frame = None
 
     def tell_of_end(self) -> None:
         for on_end in list(self._runs.values()):
             on_end()
-
-    def _marking(self, plain: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
-        @wraps(plain)
-        def marking_exit(*status: object) -> NoReturn:
-            try:
-                plain(*status)
-            except SystemExit as error:
-                if threading.current_thread() is threading.main_thread():
-                    vars(error)["_muster_mark"] = _Mark(error.code, self._note)
-                raise
-
-        return marking_exit
-
-    def _note(self, error: SystemExit) -> None:
-        self._exit = error
 
     def _on_unwind(self, code: CodeType, _offset: int, error: BaseException) -> None:
         if code is self._outermost and isinstance(error, SystemExit):

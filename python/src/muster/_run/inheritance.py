@@ -11,7 +11,7 @@ from .board import Board, patiently
 from .calls import Call, Ending
 from .code import Code, Imports
 from .data import clear_results_but
-from .messages import Outcome, unpack
+from .messages import Outcome, digest_of_arguments, unpack
 from .results import Kept, Results
 from .reuse import Reuse
 
@@ -117,13 +117,14 @@ class Inheritance:
     def _find_estates(self) -> list[_Estate]:
         """A call that failed may have been mended, so only results count."""
         estates: list[_Estate] = []
+        arguments = digest_of_arguments(sys.argv)
         while page := patiently(self._board.line.reports, estates[-1].kept.serial if estates else 0):
             for report in page:
                 estates.append(estate := _Estate(Kept(report)))
                 for number, packed in zip(report[2::2], report[3::2]):
                     if isinstance(packed, bytes) and not isinstance(fields := unpack(packed), str):
                         estate.kept.add(outcome := Outcome(*fields))
-                        is_valid = outcome.traceback is None and outcome.arguments in (None, sys.argv[1:])
+                        is_valid = outcome.traceback is None and outcome.arguments in (None, arguments)
                         if outcome.pickled and is_valid and self._reuse.allows(outcome.is_pure):
                             estate.outcomes[number] = outcome
         return estates

@@ -21,8 +21,9 @@ class Setting(NamedTuple):
     folders: list[bytes]
     #: Whether the run's workers enter that folder.
     shares_folder: bool
-    command_line: list[str]
-    #: The length and the start, in the local workers' file, of the driver's changes to its environment.
+    #: None if the run has local workers, since it may hold secrets.
+    command_line: list[str] | None
+    #: The length and the start, in the local workers' file, of the driver's command line and changed variables.
     variables: tuple[int, int]
     #: The driver's variables that a worker's event may have replaced.
     client_variables: dict[str, str]
@@ -80,8 +81,12 @@ class Outcome(NamedTuple):
     #: For a failure: where the call was made, and the last lines that it printed.
     worker: str = ""
     printed: str = ""
-    #: The driver's arguments, if the result may depend on them.
-    arguments: list[str] | None = None
+    #: The digest of the driver's arguments, if the result may depend on them.
+    arguments: str | None = None
+
+
+def digest_of_arguments(command_line: list[str]) -> str:
+    return digest_of(ascii(command_line[1:]).encode())
 
 
 def pack(message: tuple[Any, ...]) -> bytes:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import hashlib
 import io
 import mmap
+import operator
 import os
 import pickle
 import sys
@@ -14,7 +15,8 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
-from types import FunctionType
+from dataclasses import MISSING
+from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
 from typing import Any, Callable, Literal, NamedTuple, TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -22,12 +24,14 @@ import cloudpickle
 
 from .._engine.settings import numpy_finder
 from .._wire.vectors import imported_numpy
-from .generators import Lasting, reduce_if_global
+from .generators import Place, found_at, is_generator, next_stream, place_of
 
 #: Shorter data travels inside its call or result.
 LARGE_BYTES = 256 << 10
 #: Each buffer that is stored apart takes calls of its own, which only sharing repays.
 _LARGE_RESULT_BUFFER_BYTES = 2 << 20
+
+_HOLD_NO_GENERATOR = frozenset([ModuleType, FunctionType, type(None), bool, int, float, str])
 
 #: A pickle's stream and then its buffers. Each is bytes, or else `[digest, size]`.
 Parts = list[Any]
@@ -149,18 +153,40 @@ class ResultPickler(_Pickler):
         return super().reducer_override(value) if name is None else (_named_class, (name,))
 
 
+class _Reduced:
+    """Loads as what its function returns. `depth` is 1 where the script's variables begin, and -1 where they end."""
+
+    def __init__(self, function: Callable[..., Any], arguments: tuple[Any, ...], depth: int = 0) -> None:
+        self.reduced, self.depth = (function, arguments), depth
+
+
+def _as_scripts(variables: object) -> _Reduced:
+    return _Reduced(operator.getitem, ((variables, _Reduced(tuple, (), -1)), 0), 1)
+
+
 class SharedPickler(_Pickler):
+    """A generator in an argument is copied. One that is in the script's variables is the call's to draw from."""
+
     def __init__(self) -> None:
         super().__init__()
-        self._lasting: dict[int, Lasting] = {}
+        self._depth = 0
+        #: What stands for generators, by their ids.
+        self._streams: dict[int, object] = {}
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is FunctionType and value.__module__ == cloudpickle.Pickler.__module__:
             return NotImplemented  # Each function that goes by value needs several of these, which go by name.
         if value is imported_numpy:
             return numpy_finder, ("auto",)
-        if reduced := reduce_if_global(value):
-            return reduced
+        if type(value) is _Reduced:
+            self._depth += value.depth
+            return value.reduced
+        if value is MISSING:
+            return found_at, ("dataclasses", "MISSING")
+        if type(value) in (MethodType, BuiltinMethodType) and place_of(value.__self__):
+            return getattr, (self._stream_of(value.__self__), value.__name__)
+        if self._depth and place_of(value):
+            return operator.getitem, ((self._stream_of(value),), 0)
         if type(value) is Shared:
             self._made.needs.extend(value.needs)
         elif type(value) is TypeVar:
@@ -172,9 +198,23 @@ class SharedPickler(_Pickler):
             return Shared(array.parts, array.classes, access).__reduce__()
         reduced = super().reducer_override(value)
         if type(value) is FunctionType and reduced is not NotImplemented:
-            Lasting.mark(reduced[2][1]["__globals__"], self._lasting)
+            state = reduced[2][1]
+            own = {
+                name: self._stream_of(each) if is_generator(each) else each
+                for name, each in state["__globals__"].items()
+            }
+            state["__globals__"] = own if _HOLD_NO_GENERATOR.issuperset(map(type, own.values())) else _as_scripts(own)
         is_class_by_value = issubclass(type(value), type) and reduced is not NotImplemented and len(reduced) > 2
         return self._reduce_class(value, reduced) if is_class_by_value else reduced
+
+    def _stream_of(self, generator: object) -> object:
+        if id(generator) not in self._streams:
+            self._streams[id(generator)] = self._new_stream(generator, place_of(generator))
+        return self._streams[id(generator)]
+
+    def _new_stream(self, generator: object, place: Place | None) -> object:
+        """Many calls load a shared value, so none can have a stream of its own."""
+        return _Reduced(found_at, place) if place else generator
 
     def _access_if_apart(self, array: Any) -> Access | None:
         return "watched" if _is_shared_memory(array) else None
@@ -196,6 +236,10 @@ class CallPickler(SharedPickler):
         self._classes = classes
         self._access_by_size = access_by_size
 
+    def _new_stream(self, generator: object, place: Place | None) -> object:
+        stream = _Reduced(*next_stream(generator))
+        return _Reduced(_librarys_generator, (place, stream)) if place else stream
+
     def _access_if_apart(self, array: Any) -> Access | None:
         access = super()._access_if_apart(array)
         if access is None and self._access_by_size and array.nbytes >= LARGE_BYTES:
@@ -210,7 +254,7 @@ class CallPickler(SharedPickler):
         name = self._classes.name(kind)
         self._made.tracking_ids[name] = tracking_id
         _sent[os.getpid(), tracking_id] = kind
-        return _define_class, (name, make, tuple(arguments), extra), (fill, state), None, None, _fill_class
+        return _define_class, (name, make, tuple(arguments), extra), (fill, _as_scripts(state)), None, None, _fill_class
 
 
 def _declares_slots(kind: type) -> bool:
@@ -250,6 +294,8 @@ class Loader:
         self._read = read
         self._read_shared = read_shared or read
         self._watched: list[tuple[Any, str]] = []
+        #: What the libraries' generators are to go on from during the call.
+        self.streams: dict[Place, object] = {}
         #: Whether a class has got its `__hash__` only after some of its instances may have been used as keys.
         self.has_late_hash = False
 
@@ -289,6 +335,11 @@ _loading: ContextVar[tuple[Loader, Sequence[type]]] = ContextVar("the loader at 
 def _load_shared(pickled: Parts, classes: Sequence[type], access: Access) -> Any:
     loading = _loading.get(None)
     return Shared(pickled, classes, access) if loading is None else loading[0].load_shared(pickled, classes, access)
+
+
+def _librarys_generator(place: Place, stream: object) -> object:
+    _loading.get()[0].streams[place] = stream
+    return found_at(*place)
 
 
 def _numbered_class(number: int) -> type:

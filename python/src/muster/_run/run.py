@@ -106,7 +106,7 @@ class Run:
             code=b"",
             folders=[],
             shares_folder=launch is None or (isinstance(launch, Launcher) and launch.shares_folder),
-            command_line=[],
+            command_line=None if launch is None and self.workers else [],
             variables=(0, 0),
             client_variables=_variables_hidden_by(cluster),
             vectors=settings.get("vectors", "auto"),

@@ -8,23 +8,31 @@ import sys
 import tempfile
 import threading
 from collections.abc import Iterator, Mapping
+from importlib.machinery import ModuleSpec
 from typing import Any, Optional
 
+from .._import_witness import import_check
 from .code import current_folders
 from .decimals import use_context
-from .messages import Setting
+from .generators import Place, Streams
+from .messages import Setting, digest_of_arguments
+from .pickling import Loader, Parts
 
 #: By name, a variable's value, or None for one that is not set.
 Variables = dict[str, Optional[str]]
 
 
 class VariablesFile:
-    """The driver's changes to its environment. They may be secrets, so only its local workers get them, in a file."""
+    """The driver's command line and changes to its environment, which may be secrets, for its local workers.
+
+    It begins with the names of the modules that the driver had imported when it opened the run.
+    """
 
     def __init__(self) -> None:
         self._file = tempfile.TemporaryFile()  # noqa: SIM115
         self._first = dict(os.environ)
-        self._latest = dict(_encoded_variables()), (0, 0)
+        self._length_of_names = self._file.write(pickle.dumps(set(sys.modules.copy())))
+        self._latest: tuple[object, tuple[int, int]] = None, (0, 0)
         self._lock = threading.Lock()
 
     def fileno(self) -> int:
@@ -32,14 +40,15 @@ class VariablesFile:
 
     def look(self) -> tuple[int, int]:
         """The length and the start of the present changes in the file."""
-        if self._latest[0] != _encoded_variables():
+        if self._latest[0] != (_encoded_variables(), sys.argv):
             with self._lock:
-                encoded, now = dict(_encoded_variables()), dict(os.environ)
-                packed = pickle.dumps({name: now.get(name) for name, _ in now.items() ^ self._first.items()})
+                encoded, now, command_line = dict(_encoded_variables()), dict(os.environ), [*sys.argv]
+                changed = {name: now.get(name) for name, _ in now.items() ^ self._first.items()}
+                packed = pickle.dumps((changed, command_line, self._length_of_names))
                 start = self._file.seek(0, os.SEEK_END)
                 self._file.write(packed)
                 self._file.flush()
-                self._latest = encoded, (len(packed), start)
+                self._latest = (encoded, command_line), (len(packed), start)
         return self._latest[1]
 
     def close(self) -> None:
@@ -97,6 +106,9 @@ class Surroundings:
         self._own_command_line = sys.argv
         self._command_line = _CommandLine()
         self._decimals = b""
+        self._changed: Variables = {}
+        self._early_modules: set[str] = set()
+        self._arguments = ""
 
     def enter(self, setting: Setting) -> None:
         """An earlier call may have moved to another folder."""
@@ -107,11 +119,39 @@ class Surroundings:
             return
         if "path" in self._follows:
             self._use_path(setting.folders[1:])
-        length, start = setting.variables if self._variables_file >= 0 else (0, 0)
-        changed = pickle.loads(os.pread(self._variables_file, length, start)) if length else {}
-        self._set_variables({**setting.client_variables, **changed})
-        list.__setitem__(self._command_line, slice(None), setting.command_line)
-        sys.argv = self._command_line
+        self._changed, command_line = {}, setting.command_line or self._own_command_line[:1]
+        if self._variables_file >= 0:
+            self._changed, command_line, length = pickle.loads(os.pread(self._variables_file, *setting.variables))
+            self._early_modules = self._early_modules or pickle.loads(os.pread(self._variables_file, length, 0))
+        self._set_variables({**setting.client_variables, **self._changed})
+        list.__setitem__(self._command_line, slice(None), command_line)
+        sys.argv, self._arguments = self._command_line, digest_of_arguments(command_line)
+
+    def load(self, loader: Loader, pickled: Parts) -> Any:
+        """A module that the driver imported before it opened the run must not see later changes to the environment."""
+        if not self._changed or self._setting is None:
+            return loader.load(pickled)
+        check, first, is_early = import_check.get(), self._setting.client_variables, False
+
+        def use_variables(early: bool) -> None:
+            nonlocal is_early
+            if early != is_early:
+                is_early = early
+                self._set_variables({**first, **({} if early else self._changed)})
+
+        def before_import(spec: ModuleSpec, by_path: bool) -> None:
+            use_variables(spec.name in self._early_modules)
+            check(spec, by_path)
+
+        outer = import_check.set(before_import)
+        try:
+            return loader.load(pickled)
+        finally:
+            import_check.reset(outer)
+            use_variables(False)
+
+    def drawing_from(self, streams: dict[Place, object]) -> Streams:
+        return Streams(streams if self._owns_process else {})
 
     def follows(self) -> str:
         return " ".join(self._follows)
@@ -128,9 +168,9 @@ class Surroundings:
             self._set_variables({})
             sys.argv = self._own_command_line
 
-    def has_read_command_line(self) -> bool:
-        """A module may keep what it has read, so this holds for all later calls."""
-        return self._command_line.was_read
+    def arguments_read(self) -> str | None:
+        """Their digest. A module may keep what it has read, so this holds for all later calls."""
+        return self._arguments if self._command_line.was_read else None
 
     def _enter_folder(self, folder: bytes) -> None:
         try:
