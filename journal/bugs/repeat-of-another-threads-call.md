@@ -19,6 +19,7 @@
 In all other cases both clients make the call, and log one warning if an equal change of another caller has been stalled for 150 ms.
 
 Java can see more. A future from `thenApply` or the like is now a `DerivedFuture`, whose timeout, interrupt or cancellation marks its call as unread. That refusal lasts beyond the call's answer, and needs no clock.
+While the call has ended and that future has not, its stages have the outcome, and nothing is refused. The same test of the clients had found that a polled `thenComposeAsync` failed after a stall.
 
 **Still open.** A timeout of an executor's `Future.result`, of `asyncio.wait` or around `shield` leaves no mark, and neither does dropping a result that has come. Such a program makes the same calls at the same times as two callers that each mean to add 1,
 so its repeat counts twice. `test_a_call_counts_once_if_it_is_repeated_after_a_wait_that_cancels_nothing` is expected to fail. The one fix left is to refuse all equal numbered changes of concurrent callers, which breaks programs that the manual allows.

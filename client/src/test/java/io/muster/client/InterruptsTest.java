@@ -216,6 +216,19 @@ class InterruptsTest {
     }
 
     @Test
+    void alsoIfThoseStagesRunLaterOnAnExecutor() {
+        List<Runnable> stages = new ArrayList<>();
+        var twice = trees.incrementAndGetAsync().thenComposeAsync(first -> trees.incrementAndGetAsync(), stages::add);
+        timeOut(twice);
+        cluster.next().answer(1);
+        stages.get(0).run();
+        cluster.next().answer(2);
+        List.copyOf(stages.subList(1, stages.size())).forEach(Runnable::run);
+
+        assertThat(twice.join()).isEqualTo(2);
+    }
+
+    @Test
     void anotherThreadsEqualCallGoesOnThroughAStall() {
         var first = addOnAnotherThread();
         Received sent = cluster.next();

@@ -91,6 +91,7 @@ final class DerivedFuture<T> extends CompletableFuture<T> {
     /** Once the request has ended, its caller is waiting for something else. */
     private void noteLeft() {
         if (!origin.isDone()) {
+            origin.leftAt = this;
             origin.owner.noteUnread(origin);
         }
     }

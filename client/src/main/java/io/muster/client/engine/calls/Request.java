@@ -111,6 +111,9 @@ public class Request<T> extends CompletableFuture<T> {
     /** Whether a future that was derived from it has ended without its outcome. */
     volatile boolean isCutOff;
 
+    /** The derived future at which its caller last stopped waiting. */
+    volatile @Nullable CompletableFuture<?> leftAt;
+
     /** The thread that made it, and the one that is running its callbacks. */
     public @Nullable Thread askedBy;
 
@@ -375,5 +378,11 @@ public class Request<T> extends CompletableFuture<T> {
         } else {
             super.completeExceptionally(failure);
         }
+    }
+
+    /** Whether its outcome is with the stages of that future, which may run on any thread and make further calls. */
+    public boolean isInLaterStage() {
+        CompletableFuture<?> derived = leftAt;
+        return isDone() && derived != null && !derived.isDone();
     }
 }

@@ -62,7 +62,7 @@ final class UnreadCalls {
     }
 
     private static boolean isUnread(Request<?> request) {
-        boolean isInItsCallback = Thread.currentThread().equals(request.whole.deliveredBy);
+        boolean isInItsCallback = Thread.currentThread().equals(request.whole.deliveredBy) || request.isInLaterStage();
         return request.whole.holdsNumber && !request.isRead && !request.whole.isRead && !isInItsCallback;
     }
 }
