@@ -10,6 +10,6 @@
 
 The same test pointed out that a link such as `latest`, beside the partitions, doubled a day's rows now that links are followed. A source now gives each real folder's files once.
 
-**Cost.** On a disk, the real path of each folder is looked up.
+**Cost.** On a disk, the real path of each folder is looked up. A glob over 3,000 folders took 0.38 to 0.48 s of CPU, where it had taken 0.25 to 0.28 s (three pairs, alternately, on a busy machine).
 
 **Tests.** `test_a_link_does_not_hide_a_tables_log` and `test_a_folder_that_a_link_leads_to_again_is_read_once` in `test_listings.py`, and `test_a_role_that_may_not_look_for_icebergs_log_is_warned` in `test_storage_faults.py`.
