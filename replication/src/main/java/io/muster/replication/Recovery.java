@@ -120,7 +120,7 @@ final class Recovery {
             return true; // It became a voter in this life, so it has made no promise that it could have forgotten.
         }
         learnMemberships(state.self, recoveryResponse(state, state.life));
-        if (state.isMarked() && (isAnyTrusted() || witnesses().isEmpty()) && wouldHaveHeardOfACopy()) {
+        if (state.isMarked() && (isAnyTrusted() || witnesses().isEmpty()) && wouldHaveHeardOfACopy(_ -> true)) {
             return true;
         }
         askIfDue();
@@ -242,7 +242,7 @@ final class Recovery {
     private boolean hasEnoughWitnesses() {
         return committed.version() > 0
                 && (silentWitnesses().isEmpty() || canSpareTheSilent())
-                && (!state.host.isExcusedByTicket() || wouldHaveHeardOfACopy())
+                && (state.host.ticketHolder() == Membership.NOBODY || ticketCannotHaveBeenUsedTwice())
                 && memberships().allMatch(this::hasEnoughSoundVoters)
                 && (isAnyTrusted() || state.host.mayRecoverUnaided(witnesses().isEmpty()));
     }
@@ -268,16 +268,26 @@ final class Recovery {
     }
 
     /**
+     * A copy of the holder's folder may have honoured the ticket too. Only a fellow voter's answer shows that the holder has been
+     * passed over, and then takes the holder's own answer out of the count.
+     */
+    private boolean ticketCannotHaveBeenUsedTwice() {
+        int holder = state.host.ticketHolder();
+        return wouldHaveHeardOfACopy(membership -> membership.isVoter(holder) && standingOf(holder) == Trust.TRUSTED);
+    }
+
+    /**
      * A copy may have counted without the word of one voter of five, who knows no better even after one has been added or
      * removed. A witness that is not yet trusted may have forgotten the copy, or have been left behind together with this
      * folder, so with such a one it takes one answer more.
      */
-    private boolean wouldHaveHeardOfACopy() {
+    private boolean wouldHaveHeardOfACopy(Predicate<Membership> countsItself) {
         return !state.host.hasWatermarksOfFive()
                 || memberships().allMatch(membership -> {
                     long trusted = countAnswers(membership, response -> response.standing() == Trust.TRUSTED);
                     long notLost = countAnswers(membership, response -> response.standing() != Trust.LOST);
-                    return membership.seats() <= 3 || membership.wouldKnowOfAnyCommit(Math.max(1 + trusted, notLost));
+                    long own = countsItself.test(membership) ? 1 : 0;
+                    return membership.seats() <= 3 || membership.wouldKnowOfAnyCommit(Math.max(own + trusted, notLost));
                 });
     }
 

@@ -72,9 +72,9 @@ public interface ReplicaHost {
     /** Differs from the last run's unless the disk is proven to hold all that run synced. */
     long lineage();
 
-    /** Whether it is a ticket, and not the operator, that has {@linkplain #excusedWitnesses excused witnesses}. */
-    default boolean isExcusedByTicket() {
-        return false;
+    /** The node whose ticket has {@linkplain #excusedWitnesses excused witnesses}, or {@link Membership#NOBODY}. */
+    default int ticketHolder() {
+        return Membership.NOBODY;
     }
 
     /** Whether the disk was shown to be current before this group was split off, so that it lacks nothing of it. */

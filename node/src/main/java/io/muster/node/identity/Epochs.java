@@ -382,7 +382,7 @@ public final class Epochs implements Peers.Header {
             LOG.info("Node {} held this node's ticket, which shows that the disk is current", holder.id);
             Set<Integer> everyone = new TreeSet<>(replicas.partners());
             map.get().members().forEach(member -> everyone.add(member.id()));
-            replicas.trustDiskByTicket(everyone);
+            replicas.trustDiskByTicket(everyone, holder.id);
         }
     }
 

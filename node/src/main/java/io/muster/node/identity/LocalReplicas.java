@@ -22,7 +22,7 @@ public interface LocalReplicas {
     boolean isDiskProven();
 
     /** A ticket shows that the disk was current when this run began, so replicas need not wait for these nodes' word. */
-    void trustDiskByTicket(Set<Integer> absent);
+    void trustDiskByTicket(Set<Integer> absent, int holder);
 
     /** Every replica durably gives up its trust, and does not get it back in this run. */
     void suspend();

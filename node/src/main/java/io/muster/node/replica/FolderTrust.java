@@ -4,6 +4,7 @@ import io.muster.node.identity.FolderEvidence;
 import io.muster.node.identity.GroupRecord;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.replication.Membership;
 import io.muster.storage.Store;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -40,7 +41,7 @@ public final class FolderTrust {
 
     private @Nullable Set<Integer> excusedWitnesses;
     private FolderEvidence evidence = FolderEvidence.NONE;
-    private boolean wasTicket;
+    private int ticketHolder = Membership.NOBODY;
     private boolean suspended;
     private boolean staysAlone;
     private boolean hasAskedOperator;
@@ -73,10 +74,10 @@ public final class FolderTrust {
         store.saveRecord(key, record.toArray());
     }
 
-    void excuse(Set<Integer> absent, boolean byTicket) {
+    void excuse(Set<Integer> absent, int holder) {
         if (!evidence.isRefusedByPartner()) {
             excusedWitnesses = absent;
-            wasTicket = byTicket;
+            ticketHolder = holder;
         }
     }
 
@@ -167,8 +168,8 @@ public final class FolderTrust {
         return staysAlone;
     }
 
-    boolean isExcusedByTicket() {
-        return excusedWitnesses != null && wasTicket;
+    int ticketHolder() {
+        return excusedWitnesses == null ? Membership.NOBODY : ticketHolder;
     }
 
     boolean isCopy() {

@@ -107,8 +107,8 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
-    public boolean isExcusedByTicket() {
-        return trust.isExcusedByTicket();
+    public int ticketHolder() {
+        return trust.ticketHolder();
     }
 
     @Override

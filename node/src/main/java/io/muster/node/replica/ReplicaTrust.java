@@ -21,12 +21,12 @@ public final class ReplicaTrust implements LocalReplicas {
 
     /** The operator says that the disk was current when this run began, so replicas need not wait for these nodes' word. */
     public void trustDisk(Set<Integer> absent) {
-        groups.folder.excuse(absent, false);
+        groups.folder.excuse(absent, Membership.NOBODY);
     }
 
     @Override
-    public void trustDiskByTicket(Set<Integer> absent) {
-        groups.folder.excuse(absent, true);
+    public void trustDiskByTicket(Set<Integer> absent, int holder) {
+        groups.folder.excuse(absent, holder);
     }
 
     @Override

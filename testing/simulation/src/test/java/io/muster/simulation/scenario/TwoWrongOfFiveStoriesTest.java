@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -171,6 +172,33 @@ class TwoWrongOfFiveStoriesTest extends Story {
         c.drive().disk().restoreSnapshot(old);
         b.comeOutOfRetirement();
         List.of(c, d, e).forEach(Machine::start);
+
+        assertNoAnswerFor(10 * SECOND, clientOnlyOf(d).call(GET));
+    }
+
+    /** A holds B's ticket, and both folders are copied. Each of the two A's honours it, for one of the two B's. */
+    @Test
+    void aTicketThatIsHonouredTwiceLetsOnlyOneFolderCount() {
+        add(1);
+        leaveTicket();
+        b.abandon();
+        Cut passedOver = network.drop(around(a));
+        Machine newHolder = cluster.copyToNewMachine(a);
+        newHolder.start();
+        untilItCounts(newHolder);
+        Cut behind = network.drop(around(d, e));
+        Machine copy = cluster.copyToNewMachine(b);
+        copy.start();
+        assertReturns(clientOnlyOf(c).call(ADD), 2);
+
+        network.drop(around(c, newHolder, copy));
+        Cut apart = network.drop(around(a, b));
+        network.drop(between(a, d).or(between(a, e)));
+        passedOver.heal();
+        behind.heal();
+        b.comeOutOfRetirement();
+        world.runFor(4 * SECOND);
+        apart.heal();
 
         assertNoAnswerFor(10 * SECOND, clientOnlyOf(d).call(GET));
     }
