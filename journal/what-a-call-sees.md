@@ -63,3 +63,16 @@ The others are from a driver that has imported 200 modules of its own with 2,200
 | CPU to import one such module, µs | 180-283 | 732-1,026 |
 
 Each `submit` looks at every such variable, since Python tells nobody of an assignment to a module. Comparing their `id`s took 276-319 µs for each call, so small values are now held and compared by identity.
+
+## What the rest costs
+
+By the same method, with 0.7.0's client and the present one against one new node, while the whole test suite kept the machine's load near 100. The last row has 1,500 calls that draw from an imported `numpy.random.normal`.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| Empty calls a second, by `submit` | 12,100-13,600 | 10,300-13,900 |
+| And by `map` | 10,900-13,600 | 9,700-10,700 |
+| The driver's CPU for each by `submit`, µs | 51-57 | 51-69 |
+| The workers' CPU for each by `submit`, µs | 42-47 | 53-63 |
+| With 200 modules, calls a second | 8,500-9,900 | 8,300-10,200 |
+| Calls that draw, a second | 2,200-2,500 | 1,900-2,600 |

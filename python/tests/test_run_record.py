@@ -145,6 +145,9 @@ def test_a_program_with_no_block_has_failed_if_its_exit_status_says_so(name, end
     [
         ("return 'the input is missing'", "failed"),
         ("with contextlib.suppress(SystemExit): sys.exit(1)", "finished"),
+        ("sys.exit(0)", "finished"),
+        ("with contextlib.suppress(SystemExit): sys.exit(1)\n  sys.exit(0)", "finished"),
+        ("threading.Thread(target=sys.exit, args=[1]).start(); time.sleep(0.1); sys.exit(0)", "finished"),
         ("raise SystemExit(1)", "failed"),
         ("exit(1)", "failed"),
         ("import asyncio\n  async def stop(): sys.exit(1)\n  asyncio.run(stop())", "failed"),

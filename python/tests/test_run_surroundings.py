@@ -163,6 +163,16 @@ def test_a_result_that_may_depend_on_the_command_line_is_reused_only_with_the_sa
     assert printed == ["1 False 2 monday", "1 False 2 monday", "1 False 3 tuesday"]
 
 
+@known_bug("nothing notes which variables a call has read, and others differ at every start")
+def test_a_result_that_depends_on_a_variable_is_reused_only_with_the_same(name, monkeypatch):
+    seen = []
+    for rate in "1", "100":
+        monkeypatch.setenv("RATE", rate)
+        with failing(name, reuse=True) as night:
+            seen.append(night.executor.submit(os.getenv, "RATE").result())
+    should(seen == ["1", "100"], seen)
+
+
 def add_up(client, how, amount, **terms):
     client = client or muster.worker.client()
     tasks = client.team("totals", 4, **terms).level(0) if how == "team" else client.tasks("totals", 4, **terms)

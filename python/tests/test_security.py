@@ -231,18 +231,16 @@ def test_a_result_that_can_never_fit_is_refused_by_the_present_quota_and_without
 def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured, worker):
     def secrets():
         token = muster.worker.client()._session.driver().engine.settings.token()
-        return (
-            token,
-            Path("/proc/self/cmdline").read_text().split("\0")[-4:-1],
-            [text for text in os.environ.values() if token in text],
-        )
+        shown = [Path("/proc/self/cmdline").read_text(), *os.environ.values()]
+        return token, shown, Path("/proc/self/environ").read_text()
 
     with muster.Run("secured", workers=1, cluster=secured.nodes, credentials=worker) as run:
-        assert run.executor.submit(secrets).result() == (
-            run.client.run_token(run.namespace),
-            ["muster.worker", "--parent", str(os.getpid())],
-            [],
-        )
+        token, shown, first_variables = run.executor.submit(secrets).result()
+        drivers = run.client._session.driver().engine.settings.token()
+        assert token == run.client.run_token(run.namespace) != drivers
+    assert shown[0].split("\0")[-4:-1] == ["muster.worker", "--parent", str(os.getpid())]
+    assert not [text for text in shown if token in text or drivers in text]
+    assert drivers not in first_variables
 
 
 def test_a_calls_own_client_reaches_what_its_drivers_does(secured, worker, monkeypatch):
