@@ -21,7 +21,6 @@ public final class RelayBudget {
     private static final long DEEP_BYTES = 512 << 10;
 
     final Company company = new Company();
-    final TenantPace tenantPace = new TenantPace();
     final HomeWindow window;
     final Credits bulk;
     final Credits waiting;

@@ -46,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GuardsIT {
     private static final int QUOTA_BYTES = 1 << 20;
     private static final int CALLS_OF_EACH_KIND = 40;
-    private static final List<String> TENANTS = List.of("stepping-", "signing-", "over-", "many-", "looking-");
+    private static final List<String> TENANTS = List.of("stepping-", "signing-", "over-", "many-", "looking-", "busy-");
     private static final AtomicLong NUMBERS = new AtomicLong();
 
     @TempDir
@@ -126,6 +126,22 @@ class GuardsIT {
         // What the heap holds of a record is only estimated, so a tenant gets twice its eighth.
         assertThat(lastingBytesInDirectory(holder) - before)
                 .isLessThanOrEqualTo(holder.endsWith("-") || holder.contains("tenant") ? QUOTA_BYTES / 4 : 0);
+    }
+
+    @Test
+    void aTenantMaySendFarMoreThanItStores() {
+        try (Muster tenant = as(of("busy-")).connect();
+                Muster worker = as(of("busy-"))
+                        .namespace(tenant.namespaces().create("busy-one"))
+                        .connect()) {
+            byte[] model = new byte[QUOTA_BYTES / 2];
+            var writes = Stream.generate(() -> worker.value("model").setAsync(model))
+                    .limit(160)
+                    .toArray(CompletableFuture[]::new);
+
+            // That is 80 quotas.
+            assertThat(CompletableFuture.allOf(writes)).succeedsWithin(Duration.ofSeconds(60));
+        }
     }
 
     private static List<Method> publicMethods() {

@@ -75,7 +75,7 @@ class FloodStoriesTest extends Story {
 
     @Test
     @ExpectedToFail(
-            value = "groups hear of a passed quota only at the next check",
+            value = "groups hear that a namespace or its tenant has passed a quota only at the next check",
             withExceptions = AssertionError.class)
     void aBurstStopsNearItsNamespacesQuota() {
         Namespace limited = create("limited");
