@@ -101,7 +101,7 @@ def refused(action, words):
 
 
 def everyday_use(port):
-    client = redis.Redis(port=port, client_name="ada", password="any")
+    client = redis.Redis(port=port, client_name="ada")
     assert client.ping() and client.client_getname() == "ada"
     assert client.info()["server_name"] == "muster"
     assert client.config_get("databases") == {"databases": "1"}

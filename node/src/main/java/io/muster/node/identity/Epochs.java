@@ -293,10 +293,14 @@ public final class Epochs implements Peers.Header {
                 .toList();
     }
 
-    /** The nodes that refuse this folder although it has been trusted. */
+    /** The partners that refuse this folder although it has been trusted. Other nodes come to accept it. */
     public List<Integer> doubters() {
         return replicas.isDiskProven()
-                ? verdicts.refusers().stream().map(peer -> peer.id).sorted().toList()
+                ? verdicts.refusers().stream()
+                        .filter(verdicts::isPartnerByMap)
+                        .map(peer -> peer.id)
+                        .sorted()
+                        .toList()
                 : List.of();
     }
 

@@ -141,7 +141,7 @@ final class Verdicts {
     }
 
     /** The folder may have lost, or never had, its replica of the only group that they share. */
-    private boolean isPartnerByMap(KnownPeer peer) {
+    boolean isPartnerByMap(KnownPeer peer) {
         return map.get().groups().stream().anyMatch(group -> group.nodes().containsAll(List.of(self, peer.id)));
     }
 

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param unreachedPartners the nodes that share a group with it, and have not answered it for some seconds
  * @param codeOutage why it cannot run deployed code, or empty
  * @param absences the replicas that it has left out, or has no room to refill
- * @param doubters the nodes that know of writes which its folder lacks, if its replicas count nonetheless
+ * @param doubters the partners that know of writes which its folder lacks, if its replicas count nonetheless
  */
 public record NodeStatus(
         int node,
@@ -106,7 +106,9 @@ public record NodeStatus(
     }
 
     public boolean hasSeenReplicasDiffer() {
-        return !outvotedCopies.isEmpty() || replicas.stream().anyMatch(ReplicaReport::differs);
+        return !outvotedCopies.isEmpty()
+                || !doubters.isEmpty()
+                || replicas.stream().anyMatch(ReplicaReport::differs);
     }
 
     public boolean leavesAnyOut() {

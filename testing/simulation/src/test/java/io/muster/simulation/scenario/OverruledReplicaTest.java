@@ -36,6 +36,7 @@ class OverruledReplicaTest extends Story {
 
         assertThat(NodeStatus.warningsOf(List.of(b.running().status())))
                 .anyMatch(warning -> warning.contains("histories may differ") && warning.contains("folder of node 0"));
+        assertThat(b.running().status().hasSeenReplicasDiffer()).isTrue();
         assertThat(new Salvaged(List.of(a.drive().disk().copy())).counter(ADD.name()))
                 .isEqualTo(3);
     }
