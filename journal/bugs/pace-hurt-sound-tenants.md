@@ -11,4 +11,4 @@ And when 48 Redis connections of a tenant with 8 MiB each set one key to 1 MB th
 
 **Cost.** A tenant's burst passes its quota again, as in 0.7.0.
 
-**Test.** `GuardsIT.aTenantMaySendFarMoreThanItStores`.
+**Test.** `GuardsIT.aTenantMaySendFarMoreThanItStores`, whose writes passed their deadline with the pace. Without it, the tester's rounds took 1.0 s, and all 144 writes passed (one run each).
