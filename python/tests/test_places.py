@@ -283,7 +283,7 @@ def test_a_steps_lost_confirm_leaves_a_numbered_call_in_doubt(script):
     script.reply("LEASE_LOST")
     script.reply("OK", "7,job")
     script.reply("LEASE_LOST")
-    script.reply("LEASE_LOST")
+    assert script.reply("LEASE_LOST").words == "ada/job queue jobs confirm-take OLDEST0"
     script.reply("OK", "8,job")
     assert script.reply("OK", "8,job").words == "ada/job queue jobs confirm-take 8"
     script.client.counter("trees").add()

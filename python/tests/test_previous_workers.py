@@ -137,3 +137,28 @@ def test_each_carries_on_or_is_refused_and_counts_nothing_twice(upgraded):
             with muster.Client(name=name, **upgraded) as me:
                 expected = rerun(me, jobs, count, plain)
             assert (plain.counter(count).get(), list(iter(plain.queue(jobs).poll, None))) == expected, name
+
+
+def test_what_came_with_version_7_is_refused_until_the_upgrade_is_finished(upgraded):
+    with muster.Client(**upgraded) as client:
+        jobs = client.queue("jobs")
+        for call in (
+            lambda: jobs.put_all([1]),
+            lambda: jobs.poll_many(1),
+            lambda: client.map("m").get_all([]),
+            lambda: client.team("team", 1).level(0).run(print),
+            lambda: muster.Run("unraised", workers=1, cluster=ADDRESS),
+        ):
+            with pytest.raises(muster.DidNotHappenError, match="upgrade finish"):
+                call()
+    words = "call", "queue", "jobs", "take-many", "2", "--cluster", ADDRESS
+    refused = subprocess.run([ROOT / "muster", *words], capture_output=True, text=True, check=False)
+    assert "`muster upgrade finish`" in refused.stderr
+
+
+def test_until_then_each_tiny_task_sees_the_writes_of_those_before_it(upgraded):
+    with muster.Client(**upgraded) as client:
+        done, seen = client.counter("tiny"), []
+        tiny = client.tasks("tiny/tasks", 5, batch=5, overlap=True)
+        tiny.run(lambda task: (seen.append(done.get()), task.counter("tiny").add()))
+    assert seen == [0, 1, 2, 3, 4]

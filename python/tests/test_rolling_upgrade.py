@@ -121,6 +121,8 @@ def test_both_releases_train_exact_forests_through_a_whole_upgrade_that_goes_bac
             assert json.loads(operate("current", "status", "--json"))["version"] == 7
             operate("current", "upgrade", "finish")
             assert json.loads(operate("current", "status", "--json"))["version"] == 8
+            with start_python("current", TRAINING) as latecomer:
+                assert output_of(latecomer).startswith("training\n")
         finally:
             rounds = [int(output_of(program)) for program in programs]
     assert min(rounds) > 1

@@ -13,6 +13,7 @@ import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.server.net.Address;
@@ -116,7 +117,10 @@ class RedisConnectionTest {
         answer(first, Values.result(List.of(1L, "expired")));
         answer(next("confirm-take"), LOST);
         answer(next("release"), LOST);
-        answer(next("confirm-take"), LOST);
+        Forwarded ofOldest = next("confirm-take");
+        long holder = new ByteReader((byte[]) firstArgumentOf(first)).i64();
+        assertThat(firstArgumentOf(ofOldest)).isEqualTo(LeaseCalls.oldestFor(holder, 0));
+        answer(ofOldest, LOST);
 
         handOut(next("receive"), "job");
         assertThat(rest()).isEqualTo("$3\r\njob\r\n+OK\r\n");

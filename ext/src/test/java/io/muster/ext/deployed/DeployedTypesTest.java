@@ -170,6 +170,30 @@ class DeployedTypesTest {
     }
 
     @Test
+    void aDeleteComesAfterADueWaiterAndSparesACallThatNeverHadATry() {
+        deploy(1);
+        long take = primary.send(Caller.named("ada", 1).call("pot", "p", "take"));
+        settle(1);
+        primary.send(Caller.named("bob", 1).call("pot", "p", "add", 7));
+        long add = primary.send(Caller.named("cyd", 1).call("pot", "p", "add", 5));
+        nanosPerCall = Integer.MAX_VALUE; // So that each outcome ends after one call.
+        primary.state.applyOutcomes(
+                new ByteReader(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})), primary.inbox);
+
+        long delete = primary.send(Caller.named("dan", 1).call("pot", "p", "delete"));
+        long later = primary.send(Caller.named("fay", 1).call("pot", "p", "add", 2));
+        Replica reloaded = primary.restored();
+        for (byte[] outcomes; (outcomes = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})) != null; ) {
+            primary.state.applyOutcomes(new ByteReader(outcomes), primary.inbox);
+            reloaded.state.applyOutcomes(new ByteReader(outcomes), reloaded.inbox);
+        }
+
+        assertThat(List.of(take, add, delete, later)).map(primary::answer).containsExactly(6L, 5L, true, 7L);
+        assertThat(reloaded.digest()).isEqualTo(primary.digest());
+        assertThatOnlyThePotIsLeft();
+    }
+
+    @Test
     void underVersion7ADeleteEndsAWaitThatIsDueAnotherTryButNotACallThatNeverHadOne() {
         primary = new Replica(states, states.empty(0, Slots.COUNT, Versions.VERSION_7)).under(LogRules.VERSION_7);
         deploy(1);

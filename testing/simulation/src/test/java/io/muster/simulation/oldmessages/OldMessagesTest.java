@@ -3,9 +3,12 @@ package io.muster.simulation.oldmessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.link.Topic;
+import io.muster.node.status.NodeStatus;
+import io.muster.node.status.VersionStatus;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.PullMessage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -38,6 +41,19 @@ class OldMessagesTest {
         assertThat(read.kind()).isEqualTo(recorded.kind());
         assertThat(read.hex()).isEqualTo(recorded.hex());
         assertThat(read.fields()).containsAll(recorded.fields());
+    }
+
+    /** That release's codec wrote it, with its versions last. */
+    @Test
+    void aStatusOfRelease070IsReadAndWrittenAsItWasThroughItsVersions() throws IOException {
+        byte[] recorded = HexFormat.of()
+                .parseHex(Files.readString(Path.of("src/test/resources/old-messages/status-of-0.7.0.hex"))
+                        .strip());
+
+        NodeStatus read = NodeStatus.decode(recorded);
+
+        assertThat(read.versions()).isEqualTo(new VersionStatus("0.7.0", 6, true, 7, 3));
+        assertThat(read.encode()).startsWith(recorded);
     }
 
     @Test

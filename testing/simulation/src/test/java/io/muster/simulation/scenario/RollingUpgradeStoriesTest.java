@@ -11,13 +11,11 @@ import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
-import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Versions;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.storage.memory.EarlierRelease;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
@@ -101,38 +99,6 @@ class RollingUpgradeStoriesTest extends TrialStory {
 
         finish();
         assertThat(canGoBack(newcomer)).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aNodeThatKnowsNothingOfTheRaiseLearnsOfItFromTheFirstPacket(boolean isBlank) {
-        add(3);
-        ClusterMap oldMap = cluster.newestMap();
-        MemoryDisk.Copy oldDisk = c.drive().disk().copy();
-        finish();
-        add(3);
-
-        SimulatedNetwork.Cut cut = network.hold(SimulatedNetwork.around(c));
-        c.crash();
-        if (isBlank) {
-            c.wipeAndJoinBy(oldMap);
-        } else {
-            c.drive().disk().restoreSnapshot(oldDisk);
-        }
-        c.start();
-        world.runFor(SECOND);
-        assertThat(versionsOf(c).cluster()).isEqualTo(Versions.PREVIOUS);
-
-        cut.heal();
-        assertThat(world.runUntil(() -> c.running().node().version().isAtLeast(Versions.CURRENT), MINUTE))
-                .isTrue();
-        assertThat(c.running().node().map().clusterVersion())
-                .as("its map has yet to come")
-                .isEqualTo(Versions.PREVIOUS);
-        untilHealthy();
-        within(MINUTE, cluster.operator()::isUpgradeFinished);
-        assertThat(canGoBack(c)).isFalse();
-        assertReturns(send(GET), 6);
     }
 
     /** The pins come at 50 ms and the raise at 150 ms, and each takes a few. */

@@ -6,17 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.SharedQueue;
+import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.Versions;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.memory.EarlierRelease;
+import io.muster.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that an earlier release has founded. Its log is short, so calls set off snapshots. */
@@ -52,6 +56,47 @@ class UnraisedStoriesTest {
 
         assertThat(story.cluster.copyOf(Story.GROUP).view().version()).isEqualTo(Versions.CURRENT);
         story.assertReturns(story.send(Story.GET), 200);
+        story.everyPromiseWasKept();
+    }
+
+    /** The log is too short to set off a snapshot, so only the raise does. */
+    @ParameterizedTest
+    @CsvSource({"6, false", "6, true", "7, false", "7, true"})
+    void aNodeThatKnowsNothingOfTheRaiseLearnsOfItFromTheFirstPacket(int version, boolean isBlank) {
+        Story story = new Story() {
+            @Override
+            Setup setup() {
+                return super.setup().beginAtVersion(version).logBytes(1 << 30);
+            }
+        };
+        Machine c = story.c;
+        story.add(3);
+        ClusterMap oldMap = story.cluster.newestMap();
+        MemoryDisk.Copy oldDisk = c.drive().disk().copy();
+        finish(story);
+        story.add(3);
+
+        SimulatedNetwork.Cut cut = story.network.hold(SimulatedNetwork.around(c));
+        c.crash();
+        if (isBlank) {
+            c.wipeAndJoinBy(oldMap);
+        } else {
+            c.drive().disk().restoreSnapshot(oldDisk);
+        }
+        c.start();
+        story.world.runFor(SECOND);
+        assertThat(c.running().status().versions().cluster()).isEqualTo(version);
+
+        cut.heal();
+        assertThat(story.world.runUntil(() -> c.running().node().version().isAtLeast(Versions.CURRENT), MINUTE))
+                .isTrue();
+        assertThat(c.running().node().map().clusterVersion())
+                .as("its map has yet to come")
+                .isEqualTo(version);
+        story.untilHealthy();
+        story.within(MINUTE, story.cluster.operator()::isUpgradeFinished);
+        assertThat(EarlierRelease.startsOn(c.drive().disk(), Versions.PREVIOUS)).isFalse();
+        story.assertReturns(story.send(Story.GET), 6);
         story.everyPromiseWasKept();
     }
 
