@@ -49,7 +49,7 @@ class BackupTimerIT extends LocalClusterFixture {
         Files.delete(taken);
         List<String> expected = new ArrayList<>();
         for (int day = 11; day <= 19; day++) {
-            leave(kept.resolve("2020-02-" + day + ".backup"), own, 30 - day);
+            leave(kept.resolve("2020-02-" + day + ".backup"), own, day); // Copied back, the newest first.
             leave(
                     kept.resolve("2020-01-" + day + ".backup"),
                     own.substring(0, 20) + "lost-" + own.substring(20),
@@ -60,6 +60,9 @@ class BackupTimerIT extends LocalClusterFixture {
             }
         }
         leave(kept.resolve("killed.backup.123.partial"), "", 2);
+        leave(kept.resolve("running.backup.124.partial"), "", 0);
+        leave(kept.resolve("before-the-upgrade.backup"), own, 90);
+        expected.addAll(List.of("running.backup.124.partial", "before-the-upgrade.backup"));
 
         runUnit(etc, variables);
 

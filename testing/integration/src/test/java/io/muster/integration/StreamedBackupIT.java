@@ -56,6 +56,7 @@ class StreamedBackupIT extends LocalClusterFixture {
         assertThat(bash("TMPDIR=missing %s backup - >nothing; echo status $?", old))
                 .contains("missing", "status 1");
         assertThat(scratch.resolve("nothing")).isEmptyFile();
+        assertThat(bash("%s backup 'night - 1' 2>/dev/null", old)).contains("Backed up");
         shell.run("backup s3://bucket/nightly").fails(1, "is a URL", "pipe");
 
         try (LocalCluster fresh = LocalCluster.create(scratch.resolve("fresh"), 1)) {

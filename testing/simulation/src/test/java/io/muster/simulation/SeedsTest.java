@@ -26,6 +26,8 @@ class SeedsTest {
     /** For the paths that fewer than one seed in twenty takes by itself. */
     private static final Map<String, List<Fault>> FAULTS_THAT_LEAD_TO = Map.of(
             "recovered from two lost disks of five", List.of(Fault.TWO_HARMED_DISKS, Fault.EMPTY_DISK),
+            "two disks of five rolled back beside a late node", List.of(Fault.TWO_HARMED_DISKS),
+            "two disks of five cloned behind a cut", List.of(Fault.TWO_HARMED_DISKS),
             "salvaged after two lost disks", List.of(Fault.TWO_HARMED_DISKS),
             "folder of a cleanly stopped node started twice", List.of(Fault.CLEAN_RESTART_BESIDE_A_DEAD_NODE),
             "drained node came back on a blank disk", List.of(Fault.JOIN, Fault.DRAIN, Fault.RETURN_OF_A_DRAINED_NODE));
@@ -78,6 +80,9 @@ class SeedsTest {
                 "started on a damaged log",
                 "recovered from a lost disk",
                 "recovered from two lost disks of five",
+                "two disks of five rolled back beside a late node",
+                "two disks of five cloned behind a cut",
+                "whole disk cloned",
                 "count of replicas changed to 3",
                 "count of replicas changed to 5",
                 "zones checked at 6 voters",

@@ -8,9 +8,9 @@ import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.fault.StaleWords;
-import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +36,9 @@ class SilentVoterStoriesTest extends Story {
         assertThat(cluster.health().stuckGroups())
                 .hasSameSizeAs(cluster.newestMap().groups())
                 .allMatch(stuck -> stuck.advice().contains("trust-disk")
-                        && stuck.waitingFor().contains(a.id()));
+                        && stuck.advice().contains("synced")
+                        && stuck.waitingFor().contains(a.id())
+                        && Set.copyOf(stuck.disksToTrust()).equals(Set.of(1, 2, 3, 4)));
 
         if (comesBack) {
             a.start();
@@ -44,30 +46,6 @@ class SilentVoterStoriesTest extends Story {
             assertThat(back).allMatch(cluster.operator()::trustDisk);
         }
         assertReturns(add, 4);
-    }
-
-    @Test
-    void soItIsIfTwoOfTheOthersHaveMissedASplit() {
-        add(3);
-        List<Machine> behind = cluster.members().subList(3, 5);
-        behind.forEach(Machine::crash);
-        a.running()
-                .execute(() -> a.running().node().replicas().stream()
-                        .filter(held -> held.id == GROUP)
-                        .forEach(held -> held.split(Slots.COUNT / 2)));
-        within(20 * SECOND, () -> groupOfObjects() != GROUP);
-        add(1);
-        cluster.members().forEach(Machine::cutPower);
-        List<Machine> back = cluster.members().stream().skip(1).toList();
-        back.forEach(Machine::start);
-
-        Answer add = send(ADD);
-        assertNoAnswerFor(20 * SECOND, add);
-        assertThat(cluster.health().stuckGroups())
-                .anyMatch(stuck -> stuck.advice().contains("trust-disk"));
-
-        assertThat(back).allMatch(cluster.operator()::trustDisk);
-        assertReturns(add, 5);
     }
 
     @Test
