@@ -55,7 +55,9 @@ class MissedSplitOfFiveTest extends Story {
         assertThat(cluster.health().stuckGroups())
                 .allMatch(stuck -> stuck.advice().contains("trust-disk"))
                 .extracting(StuckGroup::group)
-                .containsAll(cluster.newestMap().groups().stream().map(group -> group.id()).toList());
+                .containsAll(cluster.newestMap().groups().stream()
+                        .map(group -> group.id())
+                        .toList());
 
         if (comesBack) {
             a.start();
