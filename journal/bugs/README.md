@@ -789,6 +789,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [A replaced worker, or one on Slurm, read another folder's files](call-runs-in-wrong-folder.md)
 - [Every call drew the same random numbers](calls-draw-same-random-numbers.md)
 - [Calls missed their driver's command line, variables, settings and kind of arrays](calls-miss-drivers-settings.md)
+- [Carrying a driver's assignments broke programs that 0.7.0 got right](carried-assignments-break-sound-programs.md)
 - [A change inside a fitted tree was ignored after the first prediction](change-inside-a-tree-is-ignored.md)
 - [A checkpoint can cover the lost writes of other workers' tasks](checkpoint-covers-others-lost-writes.md)
 - [A weighted forest depended on how its rows were cut into files](class-weight-model-depends-on-files.md)
@@ -796,16 +797,21 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [Closing a client dropped what its loop over tasks held](closing-dropped-what-a-loop-held.md)
 - [Closing `muster.worker.client()` made a call ten times](closing-lent-client-repeats-call.md)
 - [A column of amounts became a category, and one of postcodes became numbers](column-is-silently-lost.md)
+- [A driver's command line was written to the nodes' disks](command-line-reaches-cluster.md)
 - [Common values lost either their means or their identity](common-values-lose-their-means-or-names.md)
+- [An item that another thread had confirmed still kept a named client from making changes](confirmed-item-still-refused-changes.md)
 - [Ids of copied rows gained importance with no warning](copied-ids-gain-importance-silently.md)
 - [Copied rows made the out-of-bag score too good with no warning](copied-rows-flatter-the-score-with-no-warning.md)
 - [A CSV file beside a Parquet file was fetched many times](csv-beside-parquet-is-fetched-many-times.md)
 - [One worker that had been cut off failed the whole fit](cut-off-worker-fails-fit.md)
 - [The dearest products shared one rank, and low outliers blurred the order](dear-products-share-a-rank.md)
 - [A delete overtook the waiters that a deployed object's change had released](delete-overtook-released-waiters.md)
+- [Java swapped two `add`s of a deployed object in a side-by-side block](deployed-adds-swapped.md)
 - [By levels, a row that was drawn twice counted twice for `min_samples_leaf`](draws-count-as-rows.md)
 - [What a failed fit had left held up the next driver](earlier-fit-holds-up-restart.md)
 - [A category whose values had a few equal rows each was not used](equal-rows-drop-a-category.md)
+- [A token can kill the nodes by giving each call a new client id](ever-new-clients-fill-the-nodes.md)
+- [Before Python 3.12, `sys.exit(main())` counted as a failure](exit-of-main-counts-as-failure.md)
 - [A flood over many connections held up other runs](flood-over-many-connections.md)
 - [A forest's worker could run code on its driver](forest-worker-runs-code-on-driver.md)
 - [A driver got the result of its forked child's call](forked-child-swaps-results.md)
@@ -813,11 +819,17 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [A frame's column of Fractions was refused](fractions-are-refused.md)
 - [No file or frame could be fitted on Python 3.9](frames-and-files-fail-on-python-3.9.md)
 - [Frames' columns were handed to NumPy unchecked](frames-go-through-numpy.md)
+- [One passing error of an FTP server dropped a partition](ftp-busy-listing-drops-partition.md)
+- [A glob of two levels on FTP failed with no fault](ftp-glob-fails.md)
 - [A task that was handed back in an outage counted as a death](hand-back-in-an-outage-counted-as-a-death.md)
+- [Every HDFS source failed with a TypeError](hdfs-sources-are-refused.md)
 - [An id that follows the rows' order leaked the label with no warning](id-that-counts-the-rows-gets-no-warning.md)
+- [A worker imported a module with a later environment than its driver had](import-sees-later-environment.md)
 - [`INCR` added to a large double's rounded digits](incr-added-to-rounded-digits.md)
+- [joblib's later batches lost the driver's decimal context](joblib-batches-lose-decimal-context.md)
 - [joblib's backend ran twice `n_jobs` calls at once](joblib-passes-n-jobs.md)
 - [Some kept CSV cells changed, and long ids became floats](kept-cells-change.md)
+- [A large model kept a file that was damaged during its fit](large-model-keeps-damaged-file.md)
 - [A slow last call withheld the results of its batch](last-call-holds-its-batch.md)
 - [The latency of calls counted a run's waits](latency-counts-runs-waits.md)
 - [A thread that a call had left kept its worker's job running](left-thread-keeps-job.md)
@@ -837,6 +849,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [The open bugs of runs and forests](open-bugs-of-runs-and-forests.md)
 - [The open bugs of the store at its limits](open-bugs-of-the-store.md)
 - [The one replica that still had the lost calls was overwritten in silence](overruled-replica-is-overwritten.md)
+- [Pacing tenants slowed their sums and failed their Redis writes](pace-hurt-sound-tenants.md)
 - [Passing faults of storage failed calls, and a silent storage hung them](passing-faults-of-storage.md)
 - [`PING` aborted a Redis transaction](ping-aborted-a-transaction.md)
 - [What the JVM printed went into a piped backup](piped-backup-takes-in-jvm-log.md)
@@ -844,6 +857,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [Five ways in which a deployed type's fields came back otherwise](plain-data-came-back-otherwise.md)
 - [Postcodes such as 1012 AB were refused as amounts](postcodes-are-refused-as-amounts.md)
 - [`predict_to` dropped rows, rounded ids and wrapped dates](predict-to-changes-rows-and-cells.md)
+- [With a rare class, a category gave the labels away](rare-class-leaks-through-common-values.md)
 - [Two runs shared a counter through the Redis port](redis-password-was-ignored.md)
 - [A named call that was repeated after `to_thread` counted twice](repeat-of-another-threads-call.md)
 - [A rerun dropped the write for an item that it had received](rerun-drops-the-write-for-an-item.md)
@@ -855,6 +869,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [A namespace's restore was refused for another's large item](restore-refused-for-others-large-item.md)
 - [A restored copy of a run deleted the live original's files](restored-copy-deletes-originals-files.md)
 - [After a restore, a dead run was shown as running](restored-dead-run-stays-running.md)
+- [`reuse=True` gives a result that was made with another environment variable (open)](reuse-ignores-environment.md)
 - [A run said `finished` though its calls were dropped, or its driver had failed](run-says-finished-wrongly.md)
 - [Salvage silently dropped a namespace that had once been restored](salvage-drops-restored-namespace.md)
 - [Salvage could overwrite an outvoted copy](salvage-overwrites-outvoted-copy.md)
@@ -862,17 +877,24 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [`save` replaced a good model with one that `load` refused](saved-model-cannot-be-loaded.md)
 - [A call got a script's class half reset, or before it had its hash](scripts-class-is-half-made.md)
 - [A full panel lost its shops' levels, and races' ids leaked their results](seasons-hide-the-shops.md)
+- [On a secured cluster, a result that could never fit waited three minutes](secured-result-waits-for-room.md)
 - [A secured run denied every result of over 16 MiB](secured-run-denies-large-results.md)
+- [Seeded programs stopped repeating](seeded-programs-stop-repeating.md)
 - [The shipped timer could never take a backup](shipped-timer-takes-no-backup.md)
 - [Two changes of one key swapped places in a side-by-side block](side-by-side-changes-swapped.md)
 - [Sixteen files decided whether a column is a category](sixteen-files-decide-a-columns-kind.md)
 - [A namespace's restore spent its leases](slow-restore-spends-leases.md)
 - [A Slurm job that one of its partitions allowed was cancelled](slurm-job-of-two-partitions.md)
 - [Threads changed the last bits of a sparse matrix's predictions](sparse-predictions-depend-on-threads.md)
+- [`status` exited with 0 while it said that confirmed calls may be missing](status-exits-0-on-lost-calls.md)
 - [Workers ran other code after a folder was swapped before `import muster`](swapped-folder-runs-other-code.md)
 - [Partitions of Delta Lake, Hudi and Iceberg were read with their outdated files](tables-with-logs-are-read.md)
+- [Two parts of tables with logs were read with their outdated files](tables-with-logs-slip-through.md)
 - [A worker began a task long after its limit](task-began-after-its-limit.md)
+- [A restarted driver got a team's old totals by waiting for a later level](team-gives-old-totals-at-later-level.md)
 - [One tenant deleted the others' records, and saw their sizes](tenants-reached-each-other.md)
+- [Three sound sources that 0.7.0 read were refused](three-sources-are-refused.md)
+- [Two wrong folders of five gave numbers twice, since a ticket was honoured twice](ticket-honoured-twice.md)
 - [The timer deleted a lost cluster's last backups](timer-deletes-other-clusters-backups.md)
 - [A Java worker that lent its arrays failed on tiny tasks](tiny-tasks-kept-their-loans.md)
 - [Working tokens stood in a node's log and in a run's record](tokens-in-logs-and-records.md)
@@ -882,6 +904,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [The previous release started on a folder that it could not replay](unpinned-folder-held-new-entries.md)
 - [Waiters filled a quota, and kept out the call that would release them](waiters-kept-out-their-put.md)
 - [A warm start counted trees of another table as out of bag](warm-start-scores-trees-of-another-table.md)
+- [No glob on a web server could be fitted](web-glob-never-fits.md)
 - [A local worker that started in an outage failed its run](worker-in-outage-fails-run.md)
 - [A worker's event and path stayed in its environment](workers-event-leaks-into-calls.md)
 - [A category of times with a zone got different predictions from different sources](zoned-times-differ.md)
