@@ -124,6 +124,27 @@ def ratio(random, rows):
     return X, y
 
 
+def paid_and_due(random, rows):
+    """Half the customers pay about what is due, and the others any amount."""
+    due, other = random.lognormal(5, 1, (2, rows))
+    return _compared(random, numpy.where(random.random(rows) < 0.5, due * random.normal(1, 0.02, rows), other), due)
+
+
+def paid_in_part(random, rows):
+    """The others pay much less, so the two amounts' ranks differ even where they are close."""
+    due, other = random.lognormal(5, 1, rows), random.lognormal(3, 1, rows)
+    return _compared(random, numpy.where(random.random(rows) < 0.5, due * random.normal(1, 0.02, rows), other), due)
+
+
+def price_and_cost(random, rows):
+    cost = random.lognormal(5, 2, rows)
+    return _compared(random, cost * random.lognormal(0, 0.4, rows), cost)
+
+
+def _compared(random, first, second):
+    return numpy.column_stack([first, second, random.integers(5, size=len(first))]), 1.0 * (first >= second)
+
+
 def total_and_parts(random, rows):
     """The target is what the parts leave unexplained."""
     X = random.normal(size=(rows, 4))

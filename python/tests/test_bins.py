@@ -41,6 +41,9 @@ EXACT = {
     ("twins", False): (0.9356, 0.0002),
     ("twins_with_gaps", False): (0.5626, 0.0028),
     ("ratio", False): (0.9727, 0.0003),
+    ("paid_and_due", False): (0.9471, 0.0007),
+    ("paid_in_part", False): (0.9354, 0.0007),
+    ("price_and_cost", False): (0.9767, 0.0005),
     ("total_and_parts", False): (0.6916, 0.0021),
     ("fine_map", False): (0.6616, 0.0022),
     ("band_beside_a_sign", False): (0.7467, 0.0051),
@@ -49,6 +52,8 @@ EXACT = {
     ("class_in_the_tail", True): (0.6659, 0.0092),
     ("class_in_a_band", True): (0.7759, 0.0085),
 }
+#: Where levels do so much better than scikit-learn that its score would not show a loss.
+FLOORS = {"classes_by_code": 0.89}
 PLAIN = "smooth", "codes", "classes_by_code", "codes_beside_a_switch", "scaled_codes_beside_a_switch"
 UNEVEN = "lognormal", "pareto", "heavy_target", "mostly_zero", "outliers", "codes_of_few_rows", "codes_of_very_few_rows"
 RARE = "class_in_the_tail", "class_in_a_band", "band_beside_gaps", "band_among_many_classes"
@@ -56,6 +61,9 @@ DETAILED = (
     "twins",
     "twins_with_gaps",
     "ratio",
+    "paid_and_due",
+    "paid_in_part",
+    "price_and_cost",
     "total_and_parts",
     "fine_map",
     "band_beside_a_sign",
@@ -99,13 +107,19 @@ def test_levels_come_close_to_an_exact_forest(request, table, is_weighted):
     mean, deviation = EXACT[table, is_weighted]
     ours = numpy.mean([score(muster.sklearn, table, is_weighted, seed, growth="levels") for seed in range(3)])
     assert ours > mean - max(0.01, 3 * deviation * (1 / 3 + 1 / 10) ** 0.5)
+    assert ours > FLOORS.get(table, -numpy.inf)
 
 
-@pytest.mark.usefixtures("never_small")
-@pytest.mark.parametrize(("table", "is_weighted"), [own for own in TABLES if own[0] != "twins"])
-def test_a_table_that_no_worker_holds_gives_the_same_trees(request, table, is_weighted):
+@pytest.mark.parametrize(
+    ("table", "is_weighted", "is_small"),
+    [*((*own, False) for own in TABLES if own[0] != "twins"), ("smooth", False, True)],
+)
+def test_a_table_that_no_worker_holds_gives_the_same_trees(request, table, is_weighted, is_small):
+    """All features of a small table are wide."""
+    if not is_small:
+        request.getfixturevalue("never_small")
     random = numpy.random.default_rng(100)
-    X, y = getattr(hard_tables, table)(random, 150_000)
+    X, y = getattr(hard_tables, table)(random, 20_000 if is_small else 150_000)
     forest = (RandomForestRegressor if y.dtype.kind == "f" else RandomForestClassifier)(1, min_samples_leaf=20)
     data = X, y, random.random(len(y)) if is_weighted else None
     expected = nodes_of(forest.set_params(growth="levels", random_state=0).fit(*data))
@@ -244,7 +258,9 @@ def test_only_codes_are_tried_more_often_and_smooth_or_idle_features_keep_one_by
     classes, y = (0, y.astype(float)) if y.dtype.kind == "f" else (y.max() + 1, y.astype(int))
     found = Edges.of(survey_of(X, y), classes, 255)
     assert found.finer == {}
-    assert set(found.wide) <= (set() if table == "smooth" else {0, 1})
+    of_few_rows = {"outliers": [0, 1]}.get(table, [])
+    of_many_rows = {"smooth": [], "outliers": [0, 1], "band_among_many_classes": [0, 1]}.get(table, [0])
+    assert list(found.wide) == (of_few_rows if rows == 2000 else of_many_rows)
 
 
 @pytest.mark.parametrize(("rows", "is_wide"), [(20_000, True), (300_000, False)])

@@ -17,6 +17,10 @@ _DEVIATIONS = 6
 _MOST_STRETCHES, _FEWEST_ROWS_OF_A_STRETCH, _STRETCHES_JOINED = 2048, 16, (1, 8, 32)
 #: Between fewer, a smooth curve would seem to jump.
 _FEWEST_STRETCHES = 48
+#: Of the waves that show closeness: their height, and how many span a feature's ranks.
+_HEIGHT, _WAVES = 32, 4
+#: A value with a larger share of the rows has a usual bin to itself.
+_SHARE_OF_A_SPIKE = 1 / 32
 
 
 def likeness(features: Array) -> Array:
@@ -42,6 +46,33 @@ def likeness(features: Array) -> Array:
         numpy.fill_diagonal(products[:, block], 0)
         strongest[block] = (products / numpy.sqrt(spreads.clip(min=1))).max(axis=1)
     return strongest
+
+
+def closeness(features: Array) -> Array:
+    """For each feature, about the largest share of the rows in which another is close to it, beyond chance.
+
+    Unlike a correlation, it is not spoilt by the other rows. Each cell becomes a point on a short wave, once by its
+    rank and once by its value, and only close cells stay in step. All sums are of whole numbers that floats hold.
+    """
+    cells = features[:: 1 + len(features) // _COMPARED_ROWS].T
+    counts, ranks, closest = numpy.isfinite(cells), numpy.zeros(cells.shape), numpy.zeros(len(cells))
+    for own, present, found in zip(cells, counts, ranks):
+        ordered = numpy.sort(own[present])
+        first, last = ordered.searchsorted(own), ordered.searchsorted(own, "right")
+        found[:] = _WAVES * (first + last) / max(1, 2 * len(ordered))
+        present &= last - first <= _SHARE_OF_A_SPIKE * len(own)
+    for phases in ranks, 2 * numpy.frexp(numpy.where(counts, cells, 0))[0]:
+        waves = numpy.stack([_HEIGHT * (4 * abs((phases + shift) % 1 - 0.5) - 1) for shift in (0, 0.25)], axis=1)
+        waves = waves.round() * counts[:, None]
+        waves -= (waves.sum(axis=2) / counts.sum(axis=1, keepdims=True).clip(min=1)).round()[..., None]
+        waves = (waves * counts[:, None]).reshape(len(cells), -1).astype(numpy.float32)
+        for start in range(0, len(cells), _FEATURES_AT_ONCE):
+            block = slice(start, start + _FEATURES_AT_ONCE)
+            products = waves[block] @ waves.T
+            numpy.fill_diagonal(products[:, block], 0)
+            closest[block] = numpy.maximum(closest[block], products.max(axis=1))
+    shares: Array = closest / (2 / 3 * _HEIGHT**2 * max(1, cells.shape[1]))
+    return shares
 
 
 def balance(features: Array) -> Array:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy
 
 from .._run.threads import map_on_threads
-from .detail import balance, is_rough, likeness
+from .detail import balance, closeness, is_rough, likeness
 from .rows import THREADS, Array, Lots, Rows, even_slices
 from .survey import Survey
 
@@ -18,6 +18,8 @@ MOST_WIDE_BINS, _MOST_WIDE_SUMS = (1 << 16) - 1, 1 << 24
 _DETAILED_BINS = (1 << 12) - 1
 #: Correlations with other features. Above the first a feature gets detailed bins, and above the second the most.
 _NEARLY_EQUAL, _ALL_BUT_EQUAL = 0.99, 0.9999
+#: Of the rows. A feature that is close to another in more gets detailed bins too.
+_OFTEN_CLOSE = 0.25
 #: In a table of so few cells, a bin for each value costs little, and ties would make its trees too alike.
 _CELLS_OF_A_SMALL_TABLE = 1 << 20
 #: Of all the features together, that count towards how often nodes try them.
@@ -60,6 +62,9 @@ class Edges(NamedTuple):
         wide: dict[int, Array] = {}
         usual: list[Array] = [numpy.empty(0)] * len(survey.lowest)
         alike, balanced = likeness(survey.sample.features), balance(survey.sample.features)
+        is_compared = (numpy.maximum(alike, balanced) > _NEARLY_EQUAL) | (
+            closeness(survey.sample.features) > _OFTEN_CLOSE
+        )
         is_small = (1 / survey.chances).sum() * len(usual) <= _CELLS_OF_A_SMALL_TABLE
 
         def choose(features: slice) -> None:
@@ -74,7 +79,7 @@ class Edges(NamedTuple):
                         continue
                     if needed or own.may_be_codes or is_small or alike[feature] > _ALL_BUT_EQUAL:
                         wide[feature] = own.wide_edges(most_wide)
-                    elif max(alike[feature], balanced[feature]) > _NEARLY_EQUAL or own.is_rough():
+                    elif is_compared[feature] or own.is_rough():
                         wide[feature] = own.wide_edges(min(most_wide, _DETAILED_BINS))
 
         map_on_threads("muster-forest", THREADS, choose, even_slices(len(usual), min(THREADS, len(usual))))
