@@ -17,6 +17,7 @@ from sklearn.metrics import roc_auc_score
 import muster
 from muster._categories import glimpse, tally
 from muster._categories.texts import Texts
+from muster._forest import categories
 from muster._forest.categories import Unranked, orders_of
 from muster._forest.rows import Rows, even_slices, part_of
 from muster._forest.staff import Here
@@ -207,21 +208,26 @@ def test_small_whole_numbers_that_were_loaded_again_train_as_if_loaded_once(valu
 
 def test_new_ids_get_the_classes_shares_if_several_classes_are_oversampled():
     table, _ = coarse_table(None)
-    y = numpy.random.default_rng(1).choice(4, len(table), p=[0.4, 0.3, 0.2, 0.1])
+    random = numpy.random.default_rng(1)
+    y = numpy.where(random.random(len(table)) < 0.5, table.x, random.choice(4, len(table), p=[0.55, 0.35, 0.1, 0]))
     rows = numpy.append(range(len(y)), numpy.random.default_rng(2).choice(numpy.flatnonzero(y), 7000))
     with warning_of_ids("code"):
         model = RandomForestClassifier(10, growth="levels", random_state=0)
         model.fit(table.iloc[rows], y[rows], exclude=["label"])
-    shares = model.predict_proba(table.assign(code="new")).mean(axis=0)
-    assert shares == pytest.approx(numpy.bincount(y[rows]) / len(rows), abs=0.02)
+    shares = model.predict_proba(table.assign(code="new"))
+    assert shares[rows].mean(axis=0) == pytest.approx(numpy.bincount(y[rows]) / len(rows), abs=0.02)
+    for label in range(4):
+        assert roc_auc_score(y == label, shares[:, label]) > roc_auc_score(y == label, table.x == label) - 0.02
 
 
-def test_long_ids_that_differ_only_in_their_middle_are_told_apart():
+def test_long_ids_that_differ_only_in_their_middle_are_told_apart(caplog):
     (old, new), found = coarse_table(None), []
     for form in "{:0>6}", "https://shop.example.com/{:0>6}/items/reviews/all?page=1&sort=newest&language=en&from=mail":
         twice, model = pandas.concat([old, old]), RandomForestClassifier(5, max_depth=7, random_state=0)
-        with warning_of_ids("code"):
+        caplog.clear()
+        with warning_of_ids("code"), caplog.at_level(logging.INFO, "muster"):
             model.fit(twice.assign(code=twice.code.map(form.format)), twice.label, exclude=["label"])
+        assert "'code' has 6000 values of its own" in caplog.text
         found.append(model.predict_proba(new.assign(code="new"))[:, 1])
     assert found[0].tolist() == found[1].tolist()
     assert roc_auc_score(new.label, found[1]) > roc_auc_score(new.label, new.x) - 0.02
@@ -244,7 +250,7 @@ def test_nor_do_many_copies_of_a_few_rows():
     assert roc_auc_score(y[10_000:], model.fit(X.iloc[rows], y[rows]).predict_proba(X[10_000:])[:, 1]) > 0.8
 
 
-def test_oversampling_is_noticed_beside_rows_that_are_equal_by_chance():
+def test_oversampling_is_noticed_beside_rows_that_are_equal_by_chance(monkeypatch):
     random = numpy.random.default_rng(0)
     X = pandas.DataFrame(
         {"shop": (random.zipf(1.2, 20_000) % 20_000).astype(str), "x": random.integers(40, size=20_000)}
@@ -252,7 +258,11 @@ def test_oversampling_is_noticed_beside_rows_that_are_equal_by_chance():
     y = random.random(20_000) < 0.1
     rows = numpy.append(numpy.arange(20_000), random.choice(numpy.flatnonzero(y), 16_000))
     model = RandomForestClassifier(25, max_depth=1, max_features=None, oob_score=True, growth="levels", random_state=0)
+    by_contents = []
+    monkeypatch.setattr(categories, "_report", lambda _name, _kept, folding: by_contents.append(folding.by_contents))
+    model.fit(X, y)
     assert model.fit(X.iloc[rows], y[rows]).oob_score_ < 0.55  # The labels are noise.
+    assert by_contents == [False, True]
 
 
 def test_values_that_decide_the_target_are_learnt_though_their_rows_look_like_copies():
