@@ -588,3 +588,14 @@ def sorted_text(random, kind):
         "code": random.normal(size=20)[which // 100] + noise,
     }[kind]
     return halves(frame(place=place, x=x).assign(Text=numpy.array(texts, object)[which]), y + 0.2 * x)
+
+
+@table(area, "numbered_by_label", 0.7, max_depth=6)
+@table(area, "noise_numbered_by_label", 0, max_depth=6)
+def numbered_by_label(random, size):
+    """The cases come first, and the shops are numbered as they first occur."""
+    shop, x = random.integers(1500, size=24_000), random.normal(size=(2, 24_000))
+    y = 1 * (size * random.normal(size=1500)[shop] + x[0] + random.logistic(size=24_000) > 3)
+    rows = numpy.append(numpy.argsort(-y[:12_000], kind="stable"), numpy.arange(12_000, 24_000))
+    X = frame(a=x[0, rows], b=x[1, rows]).assign(Shop=pandas.factorize(shop[rows])[0].astype(str).astype(object))
+    return halves(X, y[rows])

@@ -29,7 +29,6 @@ OPEN = {
     "menu": "separate observations that are equal in every column pass for copies",
     "ratings": "trees with no limit learn noise from steady ranks, which an encoder's folds blur",
     "ids_oversampled_to_a_balance": "a row's copies vote on it out of bag",
-    **dict.fromkeys(("days_as_text", "times_as_text", "codes_in_families"), "the values' sorted order is lost"),
 }
 
 

@@ -75,7 +75,9 @@ def test_no_cutting_changes_the_order_even_if_the_tally_overflows(monkeypatch, m
     fewest = counts.sum() // (most + 1) + 1 if most < len(values) else 1
     kept = list(map(int, whole.vocabulary.to_pylist()))
     assert set(values[counts >= fewest]) <= set(kept) <= set(values)
-    assert len(kept) == pytest.approx(min(len(values), max(most, room)), abs=40 * (max(most, room) < len(values)))
+    expected = min(len(values), max(most, room))
+    by_chance = min(40, 3 * expected**0.5) * (expected < len(values))  # The rarer values are drawn by lot.
+    assert len(kept) == pytest.approx(expected, abs=by_chance)
     for other in others:
         assert other.vocabulary == whole.vocabulary
         numpy.testing.assert_array_equal(other.ranks, whole.ranks)
@@ -176,6 +178,13 @@ def test_common_values_with_one_mean_stay_apart_and_keep_one_rank(values):
     assert len(set(ranks_for_new(order, numpy.arange(values)))) == values
     in_training = order.in_training(texts_of(cells).slots_in(order.vocabulary), folds)[0]
     assert in_training.tolist() == ranks_for_new(order, cells).tolist()
+
+
+@pytest.mark.parametrize("texts", [["", "-7", "2", "2.5", "10", "9" * 40], ["", "10", "2", "A1", "A2", "b"]])
+def test_values_with_one_mean_stand_in_the_order_of_their_numbers_or_else_their_texts(texts):
+    cells = numpy.repeat(texts, [40, 80, 60, 20, 120, 100])
+    ranks = ranks_for_new(order_of(cells, numpy.arange(len(cells)) % 2, 2), texts)
+    assert (numpy.diff(ranks) > 0).all()
 
 
 def test_an_unseen_value_stands_with_the_rare_ones_and_a_gap_is_a_value():

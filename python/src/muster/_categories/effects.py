@@ -22,6 +22,7 @@ _FEW_VALUES = 16
 _LEAST_SHRINKAGE, _MOST_SHRINKAGE = 0.01, 1000.0
 #: By which the folds' agreement must differ from chance.
 _DEVIATIONS = 2.5
+_DEVIATIONS_OF_NEIGHBOURS = 4
 _ROWS_OF_A_TINY_TABLE = 300
 #: Fewer values of about one count are measured from the table's mean, and not from their own.
 _FEWEST_IN_A_STRATUM = 10
@@ -114,6 +115,23 @@ class Effects:
         expected = found.reshape(count, -1).sum(axis=1, keepdims=True) * self.means
         is_possible = expected.ravel() > 0
         return float(((found - expected.ravel())[is_possible] ** 2 / expected.ravel()[is_possible] - 1).sum())
+
+    def were_numbered_by_label(self, ordered: Array) -> bool:
+        """Whether neighbours among these slots are more alike than a value's own rows, which no true effect can cause.
+
+        That happens if values were numbered as they first occur in a table that was sorted by its target.
+        """
+        ordered, rows = ordered[~self.is_lone[ordered]], self._rows.sum(axis=1)
+        pairs = (rows[ordered[1:]] * rows[ordered[:-1]]) ** 0.5
+        for channel in {0, self.channels - 1, int(self.means.argmin())}:  # The classes that may have come first.
+            own = self._channel == channel
+            amounts = numpy.bincount(self._cells[own] // FOLDS, self._amounts[own], len(rows))
+            scores = (amounts - rows * self.means[channel])[ordered] / rows[ordered] ** 0.5 / self.spreads[channel]
+            products = scores[1:] * scores[:-1]
+            excess = products.sum() - pairs.sum() / (1 + self.shrinkages[channel])
+            if excess > _DEVIATIONS_OF_NEIGHBOURS * math.sqrt((products**2).sum()):
+                return True
+        return False
 
     def _deviations(self) -> Iterator[tuple[slice, Array, Array]]:
         """For some slots at a time, since many classes would not fit in memory."""
