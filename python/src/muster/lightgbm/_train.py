@@ -14,7 +14,7 @@ from typing import Any
 import lightgbm
 
 from .._client import Client
-from . import _bins, _model, _rows, _settings
+from . import _bins, _model, _quantiles, _rows, _settings
 from ._network import Network, require_known_layout
 from ._rounds import DivergedError, Rounds
 
@@ -111,8 +111,10 @@ def _train_on_own_thread(
 
     network = Network(rounds, int(params.get("max_cat_threshold", 32)), fail)
 
-    def before_iteration(_: object) -> None:
+    def before_iteration(state: Any) -> None:
         network.before_iteration()
+        if state.iteration == state.begin_iteration:  # Only now are a file's labels known.
+            _quantiles.require_like_ranks(rounds, params, train_set)
 
     def after_iteration(_: object) -> None:
         network.require_sound()  # After a failure the last tree is made up, and no callback may see it.
