@@ -21,4 +21,8 @@ The whole battery was also run once with its values spelt as their plain numbers
 
 **Cost.** One more sort of each vocabulary, and a further column for a category with like neighbours. Values that occur once or never still share the middle place.
 
+**What stays open.** If rare values have levels of their own, and their neighbours are like them only beside another feature, they get no codes: `days_with_levels_of_their_own` has -0.15 against 0.50.
+Giving the column of codes to every category whose folds agree was tried once on the battery, and is the likeliest next step. That table rose to 0.54, the open `ratings` passed, and `riders_of_8_rides` gained 0.08.
+But `twelve_columns` fell from 0.628 to 0.591, at the edge of its tolerance, and `coarse_clicks` from 0.725 to 0.696. It also doubles those categories' columns, so it was left out.
+
 **Test.** Those tables and the two `numbered_by_label` in `test_category_battery.py`, and `test_values_with_one_mean_stand_in_the_order_of_their_numbers_or_else_their_texts`.

@@ -599,3 +599,11 @@ def numbered_by_label(random, size):
     rows = numpy.append(numpy.argsort(-y[:12_000], kind="stable"), numpy.arange(12_000, 24_000))
     X = frame(a=x[0, rows], b=x[1, rows]).assign(Shop=pandas.factorize(shop[rows])[0].astype(str).astype(object))
     return halves(X, y[rows])
+
+
+@table(r2)
+def days_with_levels_of_their_own(random):
+    """Each day's own level hides that its neighbours are like it beside another feature."""
+    day, place = random.integers(1100, size=16_000), random.uniform(-1, 1, 16_000)
+    y = numpy.sin(day / 58.1) * place + 0.2 * random.normal(size=1100)[day] + 0.3 * random.normal(size=16_000)
+    return halves(frame(place=place).assign(Day=(numpy.datetime64("2022-01-01") + day).astype(str).astype(object)), y)

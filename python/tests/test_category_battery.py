@@ -29,6 +29,7 @@ OPEN = {
     "menu": "separate observations that are equal in every column pass for copies",
     "ratings": "trees with no limit learn noise from steady ranks, which an encoder's folds blur",
     "ids_oversampled_to_a_balance": "a row's copies vote on it out of bag",
+    "days_with_levels_of_their_own": "rare values get no codes if the folds agree and their neighbours' means do not",
 }
 
 
