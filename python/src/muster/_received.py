@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 from contextvars import ContextVar
+from functools import partial
 from itertools import count
 from time import monotonic
-from weakref import WeakValueDictionary, ref
+from weakref import ref
 
 from ._engine.leases import HeldLeases, LeaseName
 from ._typing import NamedTuple
@@ -23,7 +24,8 @@ class Receipt:
         self.serial = next_serial()
         self._held = ref(held)
         self._ends_at = monotonic() + ttl
-        _receipts[lease] = self
+        # A callback written in Python, like that of a WeakValueDictionary, would swallow a signal.
+        _receipts[lease] = ref(self, partial(_receipts.pop, lease))
 
     def is_held(self) -> bool:
         held = self._held()
@@ -45,12 +47,13 @@ class _Holdings(NamedTuple):
 
 _holdings: ContextVar[_Holdings] = ContextVar("muster-items")
 #: Any thread may end a lease, and not only one that holds its item.
-_receipts: WeakValueDictionary[LeaseName, Receipt] = WeakValueDictionary()
+_receipts: dict[LeaseName, ref[Receipt]] = {}
 
 
 def forget(lease: LeaseName) -> None:
     own = _holdings.get(_Holdings({}, 0)).receipts.pop(lease, None)
-    if receipt := own or _receipts.get(lease):
+    anyones = _receipts.get(lease)
+    if receipt := own or (anyones() if anyones else None):
         receipt.is_ended = True
 
 
