@@ -14,7 +14,7 @@ On nine real nodes, 53 of 96 counters waited, and all 96 were right within 2 s o
 Until a node runs this release, it goes by the old rule.
 
 **Tests.** `FatesOfFiveTest` lets three of five confirm a call, and then gives each node one of nine fates: it stays up, restarts, reboots, boots late or is cut off, or comes back empty, on old files, on an old snapshot or as a clone.
-The build runs the 250 cases in which two holders of the call are wrong, and 18 of those failed under the old rule. `-Dfates=all` runs every case with at most two wrong folders.
+The build runs the 250 cases in which two holders of the call are wrong, and 18 of those failed under the old rule. `-Dfates=all` runs all 10,925 cases with at most two wrong folders, which passed.
 `TwoWrongOfFiveStoriesTest` has the history with a ticket that the third reading of the old rule had left open.
 
 The simulator now rolls back or damages a second disk of five like the first, clones whole disks, and lets two disks forget together beside a late or cut-off third (`FolderSlips.forgetTogether`).
