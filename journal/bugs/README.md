@@ -833,8 +833,10 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [A slow last call withheld the results of its batch](last-call-holds-its-batch.md)
 - [The latency of calls counted a run's waits](latency-counts-runs-waits.md)
 - [A thread that a call had left kept its worker's job running](left-thread-keeps-job.md)
+- [By levels, whether one amount exceeds another was learnt badly](levels-cannot-compare-two-amounts.md)
 - [The advised lifecycle rule deleted a large model's trees](lifecycle-rule-deletes-large-model.md)
 - [LightGBM lost features when each rank held its own partition](lightgbm-bins-come-from-one-rank.md)
+- [LightGBM's medians and quantiles were wrong if the ranks held partitions](lightgbm-quantiles-follow-the-ranks.md)
 - [A monitor's token killed every node](limited-token-filled-the-directory.md)
 - [Links between nodes outlived the certificate that had proved them](links-outlived-their-authority.md)
 - [A source's listing silently left out partitions](listings-drop-rows.md)
@@ -885,6 +887,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [Sixteen files decided whether a column is a category](sixteen-files-decide-a-columns-kind.md)
 - [A namespace's restore spent its leases](slow-restore-spends-leases.md)
 - [A Slurm job that one of its partitions allowed was cancelled](slurm-job-of-two-partitions.md)
+- [Text whose sorted order means something scored far below plain codes](sorted-text-loses-to-plain-codes.md)
 - [Threads changed the last bits of a sparse matrix's predictions](sparse-predictions-depend-on-threads.md)
 - [`status` exited with 0 while it said that confirmed calls may be missing](status-exits-0-on-lost-calls.md)
 - [Workers ran other code after a folder was swapped before `import muster`](swapped-folder-runs-other-code.md)
