@@ -225,6 +225,7 @@ bug whose cause teaches something, and an index by cause.
 - [Bins for features whose detail matters](bins-for-detail.md)
 - [Categories: steady ranks, further columns, and folds that each column chooses](categories-by-one-rule.md)
 - [Independent tests of the work on 0.8.0](checking-0.8.0.md)
+- [What the first fixes of 0.8.0 cost the guards](guards-after-the-first-fixes.md)
 - [No part decides for the whole](no-part-decides.md)
 - [One meaning for a cell](one-meaning-for-a-cell.md)
 - [One door to storage](storage-door.md)

@@ -827,6 +827,7 @@ Each bug stands under the one kind of cause that explains it best. They were sor
 - [A worker imported a module with a later environment than its driver had](import-sees-later-environment.md)
 - [`INCR` added to a large double's rounded digits](incr-added-to-rounded-digits.md)
 - [joblib's later batches lost the driver's decimal context](joblib-batches-lose-decimal-context.md)
+- [joblib's backend kept a run that had been closed](joblib-kept-a-closed-run.md)
 - [joblib's backend ran twice `n_jobs` calls at once](joblib-passes-n-jobs.md)
 - [Some kept CSV cells changed, and long ids became floats](kept-cells-change.md)
 - [A large model kept a file that was damaged during its fit](large-model-keeps-damaged-file.md)

@@ -509,6 +509,15 @@ def test_joblib_uses_the_only_open_run_on_a_thread_whose_own_is_closed(name):
         assert joblib.Parallel()([joblib.delayed(count)()]) == [1]
 
 
+def test_joblib_forgets_a_closed_run_that_was_changed_or_entered_again(name):
+    with muster.Run(f"{name}-earlier", workers=0) as earlier:
+        earlier.workers = 3
+    with earlier:
+        pass
+    with muster.Run(name, workers=1), ThreadPoolExecutor() as pool:
+        assert pool.submit(joblib.Parallel, backend="muster").result()([joblib.delayed(count)()]) == [1]
+
+
 def test_an_edited_module_does_not_fail_calls_that_never_use_it(program, tmp_path):
     (tmp_path / "pricing.py").write_text("def price(): return 1")
     text = """

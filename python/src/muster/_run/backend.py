@@ -35,8 +35,8 @@ def offer(executor: Executor, workers: int) -> None:
     joblib.register_parallel_backend("muster", lambda **options: Backend(_meant(), **options))
 
 
-def withdraw(executor: Executor, workers: int) -> None:
-    _in_process.discard(_Offer(executor, workers))
+def withdraw(executor: Executor) -> None:
+    _in_process.difference_update([each for each in list(_in_process) if each.executor is executor])
 
 
 def _meant() -> _Offer:

@@ -308,7 +308,7 @@ class Run:
         if self._has_joblib:
             from .backend import withdraw
 
-            withdraw(self.executor, self.workers)
+            withdraw(self.executor)
         try:
             self.client.close()  # First, since the tender may be waiting for a cluster that is away.
         finally:
@@ -329,7 +329,7 @@ class Run:
             self._fleet.stop()
 
     def _offer_to_joblib(self) -> None:
-        if self._has_joblib:
+        if self._has_joblib and not self._is_left:
             from .backend import offer
 
             offer(self.executor, self.workers)
